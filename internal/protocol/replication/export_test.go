@@ -3,6 +3,7 @@ package replication
 import (
 	"bytes"
 	"fmt"
+	"strings"
 
 	"rove.example/rove/internal/base/codec"
 )
@@ -10,8 +11,15 @@ import (
 // Describe puts a message into words. An entry is its index, its ballot and its name, as in 3@1.2b:w2.
 // The name of one that has a whole state begins with a plus sign.
 func Describe(message []byte) string {
-	r := codec.NewReader(message[1:])
-	switch h := ReadHead(&r); h.Kind {
+	var parts []string
+	for s := Split(message); s.Next(); {
+		parts = append(parts, describePart(s.Head, codec.NewReader(s.Fields)))
+	}
+	return strings.Join(parts, "; ")
+}
+
+func describePart(h Head, r codec.Reader) string {
+	switch h.Kind {
 	case KindAppend, KindJoin:
 		var m appendMessage
 		m.read(&r, h)

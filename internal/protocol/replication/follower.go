@@ -74,7 +74,7 @@ func (g *Group) take(b *batch, commit, trimTo uint64) {
 		g.enqueue()
 	}
 	if news || len(b.entries) > 0 {
-		g.write(append(g.beginEntries(b.prev, b.prevBallot), b.entries...))
+		g.logEntries(b)
 	}
 }
 

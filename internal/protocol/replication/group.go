@@ -55,39 +55,43 @@ const (
 	Leading
 )
 
-// Group is one member's part in one shard's log.
-type Group struct {
-	// What every entry needs comes first, to share cache lines.
+// hot is the part of a Group that every entry needs, in few cache lines.
+type hot struct {
 	node       *Node
 	machine    Machine
-	leader     *leader // while it leads
-	promised   Ballot  // it refuses earlier ones
+	leader     *leader   // while it leads
+	election   *election // from Campaigning until Leading
+	placement  *cluster.Shard
+	epoch      uint64 // of that
+	promised   Ballot // it refuses earlier ones
 	commit     uint64
 	trimTo     uint64 // every keeper has synced the log through here
 	retainFrom uint64 // see Retain
 	matched    uint64 // the log is that of the promised ballot's leader through here
 	heardAt    time.Duration
-	following  bool  // it has taken entries in the promised ballot
-	proposing  bool  // it is in the node's list of that name
-	postponed  uint8 // ticks for which the machine has not been ready
-	queued     bool  // in the node's committed
+	appealedAt time.Duration  // by the first appeal since the leader was last heard
+	demotion   *cluster.Level // the role that this ballot's leader has given it, while it keeps its states
+	following  bool           // it has taken entries in the promised ballot
+	proposing  bool           // it is in the node's list of that name
+	postponed  uint8          // ticks for which the machine has not been ready
+	queued     bool           // in the node's committed
 	awake      bool
 	unsaved    bool
 	joined     bool
+	diverged   bool
 	log        log
+}
 
-	placement  *cluster.Shard
+// Group is one member's part in one shard's log.
+type Group struct {
+	hot
 	epochBegan time.Duration
 	unsealedAt time.Duration // since when there have been past epochs, and no further member has gone away
-	election   *election     // from Campaigning until Leading
 	formers    formers
-	demotion   *cluster.Level // the role that this ballot's leader has given it, while it keeps its states
-	appealedAt time.Duration  // by the first appeal since the leader was last heard
 	inquiredAt time.Duration
 	testimony  Commit // the latest that other nodes have told it of
-	diverged   bool
-	behind     bool // it has been in that state, in this epoch
-	restored   bool // see ExpectOldDisks
+	behind     bool   // it has been in that state, in this epoch
+	restored   bool   // see ExpectOldDisks
 }
 
 // NewGroup gives the node an empty log for a shard.
@@ -97,7 +101,7 @@ func (n *Node) NewGroup(shard int, m Machine) *Group {
 	}
 	n.logs++
 	n.store.room = n.Share(spareBytes) / n.logs
-	n.groups[shard] = &Group{node: n, machine: m, log: log{shard: shard, store: &n.store}}
+	n.groups[shard] = &Group{hot: hot{node: n, machine: m, log: log{shard: shard, store: &n.store}}}
 	return n.groups[shard]
 }
 
@@ -105,7 +109,7 @@ func (n *Node) NewGroup(shard int, m Machine) *Group {
 func (g *Group) Configure(placement *cluster.Shard) {
 	g.Wake()
 	last := g.placement
-	g.placement = placement
+	g.placement, g.epoch = placement, placement.Epoch
 	resumed := placement.Resumed
 	if g.log.applied > resumed.Index && g.log.ballotAt(g.log.applied).Epoch < resumed.Epoch && placement.Mode != cluster.Force {
 		g.diverged = true
@@ -228,59 +232,6 @@ func (g *Group) Entries(after, through uint64) iter.Seq2[uint64, []byte] {
 func (g *Group) Rewrite(index uint64, entry []byte) {
 	g.log.entries.replace(int(index-g.log.paged-1), entry)
 	g.unsaved = true
-}
-
-func (g *Group) receive(from cluster.NodeID, h Head, r *codec.Reader) error {
-	if h.Ballot.Epoch > g.placement.Epoch {
-		return nil
-	}
-	g.Wake()
-	switch h.Kind {
-	case KindAppend, KindJoin:
-		var m appendMessage
-		m.read(r, h)
-		if r.Err() == nil {
-			return g.handleAppend(from, h, &m)
-		}
-	case KindAck:
-		var m ackMessage
-		m.read(r)
-		if r.Err() == nil {
-			g.handleAck(from, h.Ballot, &m)
-		}
-	case KindReject:
-		var m rejectMessage
-		m.read(r)
-		if r.Err() == nil {
-			g.handleReject(from, h.Ballot, &m)
-		}
-	case KindPrepare:
-		var m prepareMessage
-		m.read(r)
-		if r.Err() == nil {
-			g.handlePrepare(from, h.Ballot, &m)
-		}
-	case KindPromise:
-		var m promiseMessage
-		m.read(r)
-		if r.Err() == nil {
-			return g.handlePromise(from, h.Ballot, &m)
-		}
-	case KindTestify:
-		if c := ReadCommit(r); r.Err() == nil {
-			g.hear(c)
-		}
-	case KindHandOver:
-		if h.Ballot == g.promised && g.mustLead() {
-			g.Campaign()
-		}
-	case KindInquire:
-		if l := g.leader; l != nil && h.Ballot == g.promised && l.member(from) != nil && !l.member(from).away {
-			g.sendAppend(l.member(from), 0, g.node.Now())
-		}
-	case KindPing, KindPong:
-	}
-	return r.Err()
 }
 
 // accept makes a batch part of the log, which has the entry before it. It drops only entries that conflict.

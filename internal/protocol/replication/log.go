@@ -95,7 +95,7 @@ func (l *log) trim(index uint64) {
 		l.store.Delete(l.store.pages, key)
 		if l.base, l.pages = l.pages[0], l.pages[1:]; len(l.pages) == 0 {
 			l.store.Clear(own) // which gives their room back soon
-		} else if l.store.apart {
+		} else if l.store.sixth {
 			l.store.Delete(own, key)
 		}
 	}
@@ -125,15 +125,12 @@ func (l *log) release(index uint64) {
 }
 
 func (l *log) addPage() {
-	page, last := l.encode(l.store.page[:0], l.paged, l.applied, pageBytes, nil)
-	if cap(page) <= maxScratch {
-		l.store.page = page
-	}
+	page, last := l.batchAfter(l.paged, l.applied, pageBytes, nil)
 	space := l.store.pages
-	if l.store.apart {
+	if l.store.sixth {
 		space = l.store.pagesOf(l.shard)
 	}
-	l.store.Retire(space, l.pageKey(last), 0, page)
+	l.store.Retire(space, l.pageKey(last), 0, page.entries)
 	l.pages = append(l.pages, last)
 	l.release(last)
 }
@@ -147,6 +144,23 @@ func (l *log) restart(index uint64, ballot Ballot) {
 	l.truncate(l.applied)
 	l.trim(l.applied)
 	*l = log{entries: l.entries, base: index, paged: index, applied: index, newest: term{index, ballot}, shard: l.shard, store: l.store}
+}
+
+// batchAfter is encode without a copy, where the entries lie in memory as they are wanted. The batch is valid until the log or its store is used again.
+func (l *log) batchAfter(prev, last uint64, limit int, rewrite func([]byte, uint64) []byte) (b batch, through uint64) {
+	b.prev, b.prevBallot = prev, l.ballotAt(prev)
+	if last <= prev {
+		return b, prev
+	}
+	if rewrite == nil && prev >= max(l.paged, l.newest.first) {
+		if b.entries = l.framed(prev, last); len(b.entries) <= limit {
+			return b, last
+		}
+	}
+	if b.entries, through = l.encode(l.store.encoded[:0], prev, last, limit, rewrite); cap(b.entries) <= maxScratch {
+		l.store.encoded = b.entries
+	}
+	return b, through
 }
 
 // encode appends a batch's entries: those after prev and through last, until it has about limit bytes. It returns the

@@ -58,6 +58,8 @@ type peers struct {
 type peer struct {
 	id       cluster.NodeID
 	inFlight int
+	round    round // of appends
+	sending  bool  // it is in the node's list of that name
 	// sample is the entry whose answer is being timed, and latest the last that was sent.
 	sample, latest sending
 	overdue        bool          // the sample is

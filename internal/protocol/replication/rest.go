@@ -38,8 +38,8 @@ func (n *Node) Tick() {
 		}
 	}
 	for i, g := range n.awake {
-		if i%applyTogether == 0 {
-			prefetchTick(n.awake[i:min(i+applyTogether, len(n.awake))])
+		if i%together == 0 {
+			prefetchTick(n.awake[i:min(i+together, len(n.awake))])
 		}
 		if n.groups[g.log.shard] == g {
 			g.tick(now)

@@ -22,11 +22,11 @@ const (
 // store is the disk, with the memory that a node's logs share.
 type store struct {
 	disk.Disk
-	saved, pages             disk.Space
-	pagesOf                  func(shard int) disk.Space
-	apart                    bool
-	room                     int // each log's part of spareBytes
-	scratch, rewritten, page []byte
+	saved, pages                disk.Space
+	pagesOf                     func(shard int) disk.Space
+	sixth                       bool
+	room                        int // each log's part of spareBytes
+	scratch, rewritten, encoded []byte
 }
 
 // reuse makes b the scratch buffer, unless it has grown large.
@@ -40,7 +40,7 @@ func (s *store) reuse(b []byte) {
 }
 
 // The kinds of record in the write-ahead log. Their numbers are stored. A record has the effect
-// of what a member has accepted, so a replay decides nothing.
+// of what a member has accepted, so a replay decides nothing. From format 6 on, a round takes the place of recordEntries.
 const (
 	recordEntries byte = 1 + iota
 	recordJoin
@@ -60,50 +60,47 @@ func (g *Group) beginRecord(kind byte) []byte {
 }
 
 func (g *Group) write(record []byte) {
+	g.node.closeRecord()
 	g.node.written = g.node.store.AppendWAL(record)
 	g.node.store.reuse(record)
 	g.unsaved = true
-}
-
-func (g *Group) beginEntries(prev uint64, prevBallot Ballot) []byte {
-	return prevBallot.Append(codec.Uint(g.beginRecord(recordEntries), prev))
 }
 
 // Record applies what is committed, and logs how far that is. It returns the record's position.
 func (g *Group) Record() disk.Position {
 	g.logProposals()
 	g.apply()
-	g.write(g.beginEntries(g.log.applied, g.log.ballotAt(g.log.applied)))
-	return g.node.written
+	g.logEntries(&batch{prev: g.log.applied, prevBallot: g.log.ballotAt(g.log.applied)})
+	return g.node.Written()
 }
 
-// RecordShard returns the shard of a record, or 0 if it has none.
-func RecordShard(record []byte) int {
-	if r := codec.NewReader(record[1:]); r.Byte() != recordUnused {
-		return r.Below(cluster.MaxShards)
+// RecordShard returns the shard of a record, or 0 if it has none or spans shards.
+func RecordShard(record []byte) (shard int, spans bool) {
+	if r := codec.NewReader(record[1:]); !IsRound(record) && r.Byte() != recordUnused {
+		return r.Below(cluster.MaxShards), false
 	}
-	return 0
+	return 0, IsRound(record)
 }
 
-// Replay repeats one record of the write-ahead log. group returns a shard's Group.
+// Replay repeats one record of the write-ahead log. group returns a shard's Group, or nil if another Node replays that shard.
 func (n *Node) Replay(record []byte, group func(shard int) *Group) error {
+	if IsRound(record) {
+		return replayRound(record, group)
+	}
 	r := codec.NewReader(record[1:])
 	kind := r.Byte()
 	if kind == recordUnused {
 		return nil
 	}
 	g := group(r.Below(cluster.MaxShards))
-	commit := r.Uint()
-	trimTo := commit - min(commit, r.Uint())
+	m := appendMessage{commit: r.Uint()}
+	m.trimTo = m.commit - min(m.commit, r.Uint())
 	if kind == recordEntries {
-		b := batch{prev: r.Uint(), prevBallot: ReadBallot(&r), entries: r.Rest()}
-		if _, err := b.end(); err != nil || r.Err() != nil || b.prev > g.log.end() {
-			return fmt.Errorf("shard %d: entries after %d do not follow the log's end at %d", g.log.shard, b.prev, g.log.end())
-		}
-		g.accept(&b)
+		m.batch = batch{prev: r.Uint(), prevBallot: ReadBallot(&r), entries: r.Rest()}
 	}
-	g.commit, g.trimTo, g.unsaved = max(g.commit, min(commit, g.log.end())), max(g.trimTo, trimTo), true
-	g.apply()
+	if err := errors.Join(r.Err(), g.redoAppend(&m)); err != nil {
+		return err
+	}
 	switch kind {
 	case recordEntries:
 	case recordJoin:
@@ -120,8 +117,39 @@ func (n *Node) Replay(record []byte, group func(shard int) *Group) error {
 	return r.Err()
 }
 
+func replayRound(record []byte, group func(shard int) *Group) error {
+	s := Split(record)
+	for s.Kind == KindAppend && s.Next() {
+		var m appendMessage
+		r := codec.NewReader(s.Fields)
+		if m.read(&r, s.Head); r.Err() != nil {
+			return r.Err()
+		}
+		if g := group(s.Shard); g != nil {
+			if err := g.redoAppend(&m); err != nil {
+				return err
+			}
+		}
+	}
+	if s.Kind != KindAppend {
+		return codec.ErrMalformed
+	}
+	return s.Err()
+}
+
+func (g *Group) redoAppend(m *appendMessage) error {
+	if _, err := m.end(); err != nil || m.prev > g.log.end() {
+		return fmt.Errorf("shard %d: entries after %d do not follow the log's end at %d", g.log.shard, m.prev, g.log.end())
+	}
+	g.accept(&m.batch)
+	g.commit, g.trimTo, g.unsaved = max(g.commit, min(m.commit, g.log.end())), max(g.trimTo, m.trimTo), true
+	g.apply()
+	return nil
+}
+
 // Save writes the logs to their table, ahead of a checkpoint.
 func (n *Node) Save() {
+	n.closeRecord()
 	n.Apply()
 	for _, g := range n.groups {
 		if g != nil && g.unsaved {

@@ -19,10 +19,6 @@ func (s *Set) Prefetch(messages [][]byte) {
 	p := &s.prefetching
 	for _, message := range messages {
 		switch message[0] {
-		case peerproto.KindReplication:
-			for m := replication.Split(message); m.Next(); {
-				s.expect(m.Shard, "")
-			}
 		case peerproto.KindAcquire, peerproto.KindCommit:
 			r := codec.NewReader(message[1:])
 			shard := peerproto.ReadRoute(&r).Shard

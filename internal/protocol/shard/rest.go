@@ -123,7 +123,7 @@ func (h *home) filtersRest() bool { return h.suspicion.round == nil && len(h.rep
 
 // checkResting ticks the seats that rest and runs their chores, and stops the node if that does anything.
 func (s *Set) checkResting() {
-	s.batcher.Flush()
+	s.logs.Post()
 	budget, sent, reports := s.unspent(), s.env.Out.Bytes(), s.reports
 	invariant.Check(!s.logs.TickResting(), "no tick has work in a log that rests")
 	for _, st := range s.seats {
@@ -142,6 +142,6 @@ func (s *Set) checkResting() {
 		st.tick()
 		invariant.Check(!st.awake, "a seat that rests has nothing to log")
 	}
-	s.batcher.Flush()
+	s.logs.Post()
 	invariant.Check(s.unspent() == budget && s.env.Out.Bytes() == sent && s.reports == reports, "no tick or chore has work at a seat that rests")
 }

@@ -36,7 +36,6 @@ type Set struct {
 	env     *env.Env
 	disk    *replica.Disk
 	logs    *replication.Node
-	batcher replication.Batcher
 	report  func(cluster.Report)
 	reports int
 
@@ -83,10 +82,10 @@ type Set struct {
 
 // NewSet loads the shards as of the disk's last checkpoint. The write-ahead log follows through Replay.
 func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) {
-	s := &Set{env: e, disk: &replica.Disk{Disk: d}, report: report, batcher: replication.Batcher{Send: e.Out.Send}}
+	s := &Set{env: e, disk: &replica.Disk{Disk: d}, report: report}
 	s.logs = replication.NewNode(replication.Config{
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace, PagesOf: replica.PagesOf,
-		Send: s.batcher.Add, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries, Woke: s.woke,
+		Send: e.Out.Send, Unplaced: s.unplaced, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries, Woke: s.woke,
 		Witnessed: &e.Witnessed, Share: e.Share, HearsThird: func() bool { return e.HearsThird },
 	})
 	s.listChores()
@@ -96,18 +95,24 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 	return s, replica.Load(s.disk, func(shard int) *replica.Replica { return &s.seat(shard).replica })
 }
 
-func (s *Set) group(shard int) *replication.Group { return s.seat(shard).log }
+// group returns a shard's log, unless that is another lane's.
+func (s *Set) group(shard int) *replication.Group {
+	if !s.env.Owns(shard) {
+		return nil
+	}
+	return s.seat(shard).log
+}
 
-// RecordShard returns the shard whose Set replays a record, or 0 if any may.
-func RecordShard(record []byte) (shard int) {
+// RecordShard returns the shard whose Set replays a record, or 0 if any may. One that spans shards is for every Set.
+func RecordShard(record []byte) (shard int, spans bool) {
 	switch {
 	case len(record) == 0:
 	case record[0] == peerproto.KindReplication:
-		shard = replication.RecordShard(record)
+		shard, spans = replication.RecordShard(record)
 	case record[0] == replica.RecordTag:
 		shard, _ = replica.RecordShard(record)
 	}
-	return shard
+	return shard, spans
 }
 
 // Replay repeats one record of the write-ahead log.
@@ -137,7 +142,7 @@ func (s *Set) Save() {
 func (s *Set) ViewChanged() {
 	view, self := s.env.View, s.env.Self()
 	s.logs.SetSelf(self)
-	s.logs.KeepPagesApart(view.Format >= cluster.SixthFormat)
+	s.logs.SetFormat(view.Format)
 	s.logs.RaiseWatermark(s.env.NewestRules())
 	s.logs.KeepPeers(func(id cluster.NodeID) bool { return view.Node(id) != nil })
 	maps.DeleteFunc(s.fetches, func(id cluster.NodeID, _ *fetchQueue) bool { return view.Node(id) == nil })
@@ -240,7 +245,7 @@ func (s *Set) Settle() {
 			st.takeUpRole()
 		}
 	}
-	s.batcher.Flush()
+	s.logs.Post()
 }
 
 // Hurry has all entries sent and synced at the end of this iteration.

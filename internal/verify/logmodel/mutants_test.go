@@ -21,7 +21,7 @@ const (
 
 var mutants = []mutant{
 	{"needs_three_disks", logCode + "leader.go", "synced >= l.quorum &&", "synced >= 2 &&"},
-	{"needs_sync", logCode + "node.go", "if n.written > n.synced {", "if false {"},
+	{"needs_sync", logCode + "post.go", " && n.unsynced[done].at <= n.synced;", ";"},
 	{"needs_two_copies", logCode + "leader.go", "l.quorum && copies >= minCopies", "l.quorum && copies >= 1"},
 	{"needs_whole_states", logCode + "leader.go", "if m.needsWhole() {", "if false {"},
 	{"needs_own_ballot", logCode + "leader.go", "m.acked >= l.first && l.agreeOn", "l.agreeOn"},

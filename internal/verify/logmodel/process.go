@@ -53,7 +53,7 @@ func (w *World) start(m *machine, from image) *process {
 		},
 		Now: func() time.Duration { return w.now },
 	})
-	defer p.node.KeepPagesApart(m.id%2 == 0) // a replay writes them as format 5 did, so these logs have both kinds
+	defer p.node.SetFormat(cluster.SixthFormat - uint64(m.id%2)) // a replay writes pages as format 5 did, so these logs have both kinds
 	err := p.node.Load(p.open)
 	check(err == nil, replayInvariant, "node %d cannot load its log: %v", m.id, err)
 	for _, record := range from.records {
@@ -116,12 +116,14 @@ func (p *process) iterate() {
 	p.takeUpRole()
 	p.node.Flush()
 	p.takeUpRole()
+	p.node.Post()
 	if !p.stalled {
 		p.sync()
 	}
 }
 
 func (p *process) sync() {
+	p.node.Post()
 	p.disk.sync()
 	p.synced, p.unsynced, p.syncedAt = append(p.synced, p.unsynced...), nil, p.position()
 	p.node.Synced(p.disk.written)

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
 	"rove.example/rove/internal/protocol/replication"
@@ -114,15 +113,16 @@ func (w *World) write(p *process, padding int, deferrable bool) {
 }
 
 func (w *World) deliver(m message) {
-	p, r := w.process(m.to), codec.NewReader(m.body[1:])
+	p, parts := w.process(m.to), replication.Split(m.body)
 	if w.Trace != nil {
 		w.tracef("%d>%d %s", m.from, m.to, w.Describe(m.body))
 	}
-	head := replication.ReadHead(&r)
-	if p.view == nil || head.Ballot.Epoch > p.placement().Epoch {
-		p.learn()
+	for parts.Next() {
+		if p.view == nil || parts.Ballot.Epoch > p.placement().Epoch {
+			p.learn()
+		}
 	}
-	if err := p.node.Receive(m.from, head, &r); err != nil {
+	if err := p.node.Receive(m.from, m.body); err != nil {
 		panic(fmt.Sprintf("node %d cannot read a message from %d: %v", m.to, m.from, err))
 	}
 	p.iterate()

@@ -294,9 +294,9 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForThreeDisks"},
 	},
 	{
-		name: "answer-before-sync", file: "protocol/replication/node.go",
-		old:   "if n.written > n.synced {",
-		with:  "if n.written > n.synced && (to == n.self || !PLANTED) {",
+		name: "answer-before-sync", file: "protocol/replication/post.go",
+		old:   "n.unsynced[done].at <= n.synced;",
+		with:  "(n.unsynced[done].at <= n.synced || PLANTED && n.unsynced[done].to != n.self);",
 		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForThreeDisks"},
 	},
 	{
@@ -625,7 +625,7 @@ var bugs = []bug{
 	},
 	{
 		name: "commit-index-not-journaled", file: "protocol/replication/store.go",
-		old: "commit := r.Uint()", with: "commit := r.Uint(); if PLANTED { commit = 0 }",
+		old: "\tg.accept(&m.batch)", with: "g.accept(&m.batch); if PLANTED { m.commit = 0 }",
 		tests: []string{"TestReplayKeepsAFormerHomesLastState"},
 	},
 	{

@@ -75,12 +75,12 @@ func (s *shadow) group(number int) *replication.Group { return s.shard(number).L
 func (s *shadow) replay(record []byte) {
 	switch record[0] {
 	case peerproto.KindReplication:
-		var shard *shadowShard
+		var shards []*shadowShard
 		s.must(s.logs.Replay(record, func(number int) *replication.Group {
-			shard = s.shard(number)
-			return shard.Log
+			shards = append(shards, s.shard(number))
+			return s.group(number)
 		}))
-		if shard != nil {
+		for _, shard := range shards {
 			shard.checkTrimmed()
 		}
 	case replica.RecordTag:
