@@ -42,13 +42,15 @@ func View(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // Reader decodes what the append functions wrote. After the first failure every
 // read returns zero, so callers check Err once, at the end.
+//
+// It has four words, since the compiler builds a larger value apart and then copies it, which waits for all earlier writes to memory.
 type Reader struct {
 	data   []byte
-	at     int // a number, since moving a pointer on costs more
+	at     uint32 // a number, since moving a pointer on costs more
 	failed bool
 }
 
-// NewReader reads from b.
+// NewReader reads from b, which has less than 4 GiB.
 func NewReader(b []byte) Reader { return Reader{data: b} }
 
 // Err reports whether any read failed.
@@ -63,14 +65,14 @@ func (r *Reader) Err() error {
 func (r *Reader) Fail() { r.data, r.at, r.failed = nil, 0, true }
 
 // Len is the number of unread bytes.
-func (r *Reader) Len() int { return len(r.data) - r.at }
+func (r *Reader) Len() int { return len(r.data) - int(r.at) }
 
 // Rest returns the unread bytes without consuming them.
 func (r *Reader) Rest() []byte { return r.data[r.at:] }
 
 // Uint reads a varint.
 func (r *Reader) Uint() (v uint64) {
-	for at, shift := r.at, 0; uint(at) < uint(len(r.data)); at, shift = at+1, shift+7 {
+	for at, shift := r.at, 0; int(at) < len(r.data); at, shift = at+1, shift+7 {
 		b := uint64(r.data[at])
 		if shift == 63 && b > 1 {
 			break
@@ -132,12 +134,22 @@ func (r *Reader) Take(n int) []byte {
 		r.Fail()
 		return nil
 	}
-	r.at += n
-	return r.data[r.at-n : r.at : r.at]
+	from := int(r.at)
+	r.at += uint32(n)
+	return r.data[from : from+n : from+n]
 }
 
 // Bytes reads length-prefixed bytes. The result aliases the input.
-func (r *Reader) Bytes() []byte { return r.Take(int(min(r.Uint(), math.MaxInt))) }
+func (r *Reader) Bytes() []byte {
+	data, from := r.data, uint(r.at)+1
+	if from <= uint(len(data)) && data[from-1] < 0x80 { // most are that short
+		if to := from + uint(data[from-1]); to <= uint(len(data)) {
+			r.at = uint32(to)
+			return data[from:to:to]
+		}
+	}
+	return r.Take(int(min(r.Uint(), math.MaxInt)))
+}
 
 // View reads a length-prefixed string that aliases the input.
 func (r *Reader) View() string { return View(r.Bytes()) }

@@ -80,7 +80,7 @@ func (e *Entry) decode(encoded []byte) {
 	}
 	r := codec.NewReader(encoded)
 	e.read(&r)
-	e.Was = readListing(&r)
+	e.Was.read(&r)
 	e.Edits = r.Rest()
 	if r.Err() != nil {
 		panic("replica: an entry of the log is malformed")

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/prefetch"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -23,14 +24,14 @@ const (
 // So nobody need read the monitors to find what is due. It is exact. Each entry says how its monitor was listed before,
 // so no member reads anything to keep it. See journal/index-by-due-time.md.
 type index struct {
-	table  disk.Space
-	young  young
-	counts []Count
-	// touched is the latest time at which a monitor with a deadline was written.
-	touched time.Duration
 	// unbuilt is the first name that the index leaves out, after a migration. It is "" if there is none.
 	unbuilt string
+	// touched is the latest time at which a monitor with a deadline was written.
+	touched time.Duration
 	front   *Front
+	table   disk.Space
+	young   young
+	counts  []Count
 }
 
 // Count is how many monitors of an entity have a version of the rules.
@@ -103,31 +104,42 @@ func TimeInRow(row string) time.Duration {
 	return time.Duration(binary.BigEndian.Uint64(ms[:])) * time.Millisecond
 }
 
+// prefetch is a hint that a few rows are about to change.
+func (x *index) prefetch() {
+	prefetch.Slice(x.counts)
+	prefetch.Slice(x.young.slots)
+	prefetch.Next(x.young.rows)
+}
+
 func (x *index) covers(name string) bool {
 	return name < FirstPiece && (x.unbuilt == "" || name < x.unbuilt)
 }
 
 // reindex is due before a monitor's header changes. Tables that are not whole may differ from those that was describes.
-func (r *Replica) reindex(name string, was Listing, h *Header) {
+func (r *Replica) reindex(name string, was *Listing, h *Header) {
 	if !r.index.covers(name) {
 		return
 	}
 	if was.standing == unknown || r.Has < cluster.Keys {
-		was = new(r.Committed(name)).Listing()
+		was = new(new(r.Committed(name)).Listing())
 	}
 	r.relist(name, was, h)
 }
 
-func (r *Replica) relist(name string, was Listing, h *Header) {
-	x, now := &r.index, h.Listing()
+func (r *Replica) relist(name string, was *Listing, h *Header) {
+	x := &r.index
 	if h.Deadline != 0 {
 		x.touched = max(x.touched, h.Touched)
 	}
-	if was.standing == unchanged || was == now {
+	if was.standing == unchanged {
+		return
+	}
+	var now Listing
+	if now.describe(h); *was == now {
 		return
 	}
 	if was.standing != now.standing || was.rules != now.rules {
-		x.count(name, now, 1)
+		x.count(name, &now, 1)
 		x.count(name, was, -1)
 	}
 	d := r.disk
@@ -152,7 +164,7 @@ func (r *Replica) relist(name string, was Listing, h *Header) {
 	}
 }
 
-func (x *index) count(name string, l Listing, change int) {
+func (x *index) count(name string, l *Listing, change int) {
 	if l.standing == absent {
 		return
 	}
@@ -211,7 +223,7 @@ func (r *Replica) BuildIndex(most int) {
 	}
 	for !found.Empty() {
 		name, rec := found.Pop()
-		r.relist(name, Listing{standing: absent}, &rec.Header)
+		r.relist(name, &Listing{standing: absent}, &rec.Header)
 	}
 	r.index.unbuilt, r.unsaved = next, true
 }

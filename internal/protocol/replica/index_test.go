@@ -50,7 +50,7 @@ func TestTheFrontHasExactlyTheFirstDeadlines(t *testing.T) {
 		if random.IntN(4) > 0 {
 			h.Deadline = now + time.Duration(random.IntN(15_000))*time.Millisecond
 		}
-		r.reindex(name, Listing{}, &h)
+		r.reindex(name, &Listing{}, &h)
 		d.Put(r.monitors, name, appendValue(nil, nil, h.Append(nil)))
 	}
 	anyKey := func() string { return string(cluster.AppendKey(nil, "job", fmt.Sprint(random.IntN(keys)))) }

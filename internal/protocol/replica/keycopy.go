@@ -86,7 +86,7 @@ func (r *Replica) redoOldChunk(in *codec.Reader) {
 // storeCopied keeps a finished monitor from pushing the live ones out of the disk's cache.
 func (r *Replica) storeCopied(key string, value []byte) {
 	rec := readRecord(value)
-	r.reindex(key, Listing{standing: unchanged}, &rec.Header)
+	r.reindex(key, &Listing{standing: unchanged}, &rec.Header)
 	if rec.Finished() {
 		r.disk.Retire(r.monitors, key, 0, value)
 		return

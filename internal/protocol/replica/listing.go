@@ -35,16 +35,22 @@ type Listing struct {
 }
 
 // Listing returns that of a header that was read from its encoding.
-func (h *Header) Listing() Listing {
-	l := Listing{standing: live, cut: h.Eras > 0, rules: h.Rules, deadline: h.Deadline}
+func (h *Header) Listing() (l Listing) {
+	l.describe(h)
+	return l
+}
+
+func (l *Listing) describe(h *Header) {
+	l.standing, l.cut, l.queue, l.period, l.rules, l.deadline = live, h.Eras > 0, 0, 0, h.Rules, h.Deadline
 	if h.Flags&peerproto.Expired != 0 {
 		l.standing = revived
 	}
 	switch {
 	case h.Version == 0:
-		return Listing{standing: absent}
+		*l = Listing{standing: absent}
+		return
 	case h.Deadline != 0:
-		return l
+		return
 	case h.Finished():
 		l.standing, l.queue = finished, FinishedQueue
 	case h.Flags&peerproto.Ended != 0:
@@ -53,7 +59,6 @@ func (h *Header) Listing() Listing {
 		l.queue = IdleQueue
 	}
 	l.period = uint32(h.Touched / l.queue.period())
-	return l
 }
 
 // The first byte of a listing has its standing, and above that its queue and whether it has had a cut.
@@ -75,7 +80,8 @@ func (l Listing) append(b []byte) []byte {
 	return peerproto.AppendTime(codec.Uint(append(b, first), l.rules), l.deadline)
 }
 
-func readListing(in *codec.Reader) (l Listing) {
+func (l *Listing) read(in *codec.Reader) {
+	*l = Listing{}
 	if in.Len() > 0 {
 		first := in.Byte()
 		l.standing, l.queue, l.cut = standing(first%(1<<queueShift)), Queue(first%cutBit>>queueShift), first&cutBit != 0
@@ -88,15 +94,14 @@ func readListing(in *codec.Reader) (l Listing) {
 	case l.standing >= finished:
 		l.rules, l.deadline = in.Uint(), peerproto.ReadTime(in)
 	}
-	return l
 }
 
 // changesMonitor reports whether an entry may change a listing.
-func (e *Entry) changesMonitor() bool { return (e.Op == Write || e.Op == Expire) && e.Key < FirstPiece }
+func changesMonitor(op Op, key string) bool { return (op == Write || op == Expire) && key < FirstPiece }
 
 // describeChange completes Was in an entry that is about to be proposed.
 func (r *Replica) describeChange(e *Entry) {
-	if !e.changesMonitor() {
+	if !changesMonitor(e.Op, e.Key) {
 		return
 	}
 	if e.Was.standing == unknown {

@@ -9,11 +9,8 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// maxExpected bounds the entries of one replica that are prefetched together.
-const maxExpected = 32
-
-// maxFetched bounds those whose states are read together.
-const maxFetched = 256
+// maxExpected bounds the entries of one replica whose rows are prefetched, or read from the disk, together.
+const maxExpected = 256
 
 // expected is the keys that are about to be used. It is only a hint.
 type expected struct {
@@ -31,16 +28,33 @@ func (r *Replica) ExpectApply() {
 	if r.Wants == cluster.Nothing {
 		return
 	}
-	d, applied := r.disk, r.Applied()
-	for index, encoded := range r.Log.Entries(applied, min(r.Log.Committed(), applied+maxExpected)) {
-		var e Entry
-		e.decode(encoded)
-		r.ExpectRead(e.Key)
-		if len(e.Verdicts) > 0 {
+	d := r.disk
+	r.index.prefetch()
+	for index, last := r.Applied()+1, r.lastExpected(); index <= last; index++ {
+		o := outlineOf(r.Log.Entry(index))
+		r.ExpectRead(o.key)
+		if o.hasVerdicts {
 			d.names = binary.BigEndian.AppendUint64(d.names, index)
 			d.keys = append(d.keys, disk.Key{Space: r.batches, Name: codec.View(d.names[len(d.names)-8:])})
 		}
 	}
+}
+
+func (r *Replica) lastExpected() uint64 { return min(r.Log.Committed(), r.Applied()+maxExpected) }
+
+// outline is as much of an entry as says which rows it needs.
+type outline struct {
+	op          Op
+	key         string
+	builds      bool // on the state before
+	hasVerdicts bool
+}
+
+func outlineOf(encoded []byte) outline {
+	r := codec.NewReader(encoded)
+	op, key, keep := Op(r.Uint()), r.View(), r.Uint()
+	r.Bytes()
+	return outline{op, key, op == Write && keep > 0, r.Uint() > 0}
 }
 
 // Prefetch brings what was noted into the processor's cache, so that the misses overlap.
@@ -59,10 +73,10 @@ func (r *Replica) Ready() bool {
 	}
 	r.readyThrough = applied
 	waits := false
-	for _, encoded := range r.Log.Entries(applied, min(r.Log.Committed(), applied+maxFetched)) {
-		e := Decode(encoded)
-		reads := e.Op == Write && e.Keep > 0 || r.Has < cluster.Keys && e.changesMonitor()
-		if waits = reads && r.Fetch(e.Key) != 0 || waits; !waits {
+	for index, last := applied+1, r.lastExpected(); index <= last; index++ {
+		o := outlineOf(r.Log.Entry(index))
+		reads := o.builds || r.Has < cluster.Keys && changesMonitor(o.op, o.key)
+		if waits = reads && r.Fetch(o.key) != 0 || waits; !waits {
 			r.readyThrough++
 		}
 	}

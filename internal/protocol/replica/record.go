@@ -98,6 +98,12 @@ func readRecord(value []byte) Record {
 }
 
 func readHeader(encoded []byte) (h Header) {
+	h.read(encoded)
+	return h
+}
+
+// read fills a header that is empty.
+func (h *Header) read(encoded []byte) {
 	r := codec.NewReader(encoded)
 	h.Version, h.Rules, h.Host, h.Hops = r.Fixed64(), r.Uint(), cluster.NodeID(r.Uint()), r.Uint()
 	h.Flags, h.Deadline, h.Touched = peerproto.Flags(r.Byte()), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
@@ -117,7 +123,6 @@ func readHeader(encoded []byte) (h Header) {
 	if r.Len() > 0 {
 		h.Triggers = event.IDFilter(r.Fixed64())
 	}
-	return h
 }
 
 // Batch is the verdicts of one commit. A monitor's batches form a chain, newest first.

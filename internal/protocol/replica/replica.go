@@ -93,7 +93,7 @@ func (r *Replica) Clear() {
 	r.Wants, r.Has, r.LastVerdict, r.Purged, r.unsaved = cluster.Nothing, cluster.Nothing, 0, 0, true
 }
 
-// ApplyEntry applies the next committed entry. It decodes it into e, and the header that it writes into h.
+// ApplyEntry applies the next committed entry. It decodes it into e, and the header that it writes into h, which are both empty.
 func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) {
 	r.tail.pop(r.disk)
 	r.releaseRetained()
@@ -121,8 +121,8 @@ func (r *Replica) applyToTables(index uint64, encoded []byte, e *Entry, h *Heade
 	e.decode(encoded)
 	switch d := r.disk; e.Op {
 	case Write:
-		*h = readHeader(e.Header)
-		r.reindex(e.Key, e.Was, h)
+		h.read(e.Header)
+		r.reindex(e.Key, &e.Was, h)
 		keep, rest := r.changeToStore(e, h)
 		if h.Finished() {
 			d.Retire(r.monitors, e.Key, keep, rest)
@@ -134,7 +134,7 @@ func (r *Replica) applyToTables(index uint64, encoded []byte, e *Entry, h *Heade
 			r.LastVerdict = index
 		}
 	case Expire:
-		r.reindex(e.Key, e.Was, &Header{})
+		r.reindex(e.Key, &e.Was, &Header{})
 		d.Delete(r.monitors, e.Key)
 		r.bury(e)
 		r.deletePieces(e.Key, e.Keep)

@@ -22,8 +22,13 @@ type batchReader struct {
 	entry  []byte
 }
 
-func (b *batch) reader() batchReader {
-	return batchReader{in: codec.NewReader(b.entries), index: b.prev, ballot: b.prevBallot}
+func (r *batchReader) begin(b *batch) {
+	r.in, r.index, r.ballot = codec.NewReader(b.entries), b.prev, b.prevBallot
+}
+
+func (b *batch) reader() (r batchReader) {
+	r.begin(b)
+	return r
 }
 
 func (r *batchReader) next() bool {
@@ -50,7 +55,8 @@ func (r *batchReader) changeBallot() {
 
 // end returns the index of the last entry, or an error if the batch is malformed.
 func (b *batch) end() (uint64, error) {
-	r := b.reader()
+	var r batchReader
+	r.begin(b)
 	end := b.prev
 	for r.next() {
 		end = r.index

@@ -259,7 +259,7 @@ func (g *Group) adopt(m *promiseMessage) {
 		}
 		e.matched, _ = m.end()
 		e.fetchedAt = g.node.Now()
-		g.take(&m.batch, min(m.Applied, e.matched), 0)
+		g.take(&appendMessage{batch: m.batch, commit: min(m.Applied, e.matched)})
 		g.apply()
 	}
 	if g.Position().Compare(e.best.Position) < 0 {

@@ -54,7 +54,8 @@ func (g *Group) handleAppend(from cluster.NodeID, h Head, m *appendMessage) erro
 		g.node.RaiseWatermark(m.watermark)
 		g.takeRole(m.role, m.origin)
 	}
-	g.take(&m.batch, min(m.commit, end), m.trimTo)
+	m.commit = min(m.commit, end)
+	g.take(m)
 	g.reviewDemotion()
 	g.matched = max(g.matched, end)
 	g.node.acknowledge(g, from, g.matched, m.urgent)
@@ -66,15 +67,15 @@ func (g *Group) handleAppend(from cluster.NodeID, h Head, m *appendMessage) erro
 }
 
 // take accepts and logs another member's entries, with what it knows of how far they are committed and synced.
-func (g *Group) take(b *batch, commit, trimTo uint64) {
-	news := commit > g.commit || trimTo > g.trimTo
-	g.accept(b)
-	g.commit, g.trimTo = max(g.commit, commit), max(g.trimTo, trimTo)
+func (g *Group) take(m *appendMessage) {
+	news := m.commit > g.commit || m.trimTo > g.trimTo
+	g.accept(&m.batch)
+	g.commit, g.trimTo = max(g.commit, m.commit), max(g.trimTo, m.trimTo)
 	if g.commit-g.log.applied >= applyAfterEntries || g.log.unappliedBytes() >= applyAfterBytes {
 		g.enqueue()
 	}
-	if news || len(b.entries) > 0 {
-		g.logEntries(b)
+	if news || len(m.entries) > 0 {
+		g.logEntries(m)
 	}
 }
 

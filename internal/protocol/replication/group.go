@@ -237,7 +237,8 @@ func (g *Group) Rewrite(index uint64, entry []byte) {
 // accept makes a batch part of the log, which has the entry before it. It drops only entries that conflict.
 func (g *Group) accept(b *batch) {
 	l := &g.log
-	for r := b.reader(); r.next(); {
+	var r batchReader
+	for r.begin(b); r.next(); {
 		if r.index <= l.applied || l.has(r.index, r.ballot) {
 			continue
 		}

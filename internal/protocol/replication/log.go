@@ -125,7 +125,8 @@ func (l *log) release(index uint64) {
 }
 
 func (l *log) addPage() {
-	page, last := l.batchAfter(l.paged, l.applied, pageBytes, nil)
+	var page batch
+	last := l.fill(&page, l.paged, l.applied, pageBytes, nil)
 	space := l.store.pages
 	if l.store.sixth {
 		space = l.store.pagesOf(l.shard)
@@ -146,21 +147,21 @@ func (l *log) restart(index uint64, ballot Ballot) {
 	*l = log{entries: l.entries, base: index, paged: index, applied: index, newest: term{index, ballot}, shard: l.shard, store: l.store}
 }
 
-// batchAfter is encode without a copy, where the entries lie in memory as they are wanted. The batch is valid until the log or its store is used again.
-func (l *log) batchAfter(prev, last uint64, limit int, rewrite func([]byte, uint64) []byte) (b batch, through uint64) {
-	b.prev, b.prevBallot = prev, l.ballotAt(prev)
+// fill is encode without a copy, where the entries lie in memory as they are wanted. The batch is valid until the log or its store is used again.
+func (l *log) fill(b *batch, prev, last uint64, limit int, rewrite func([]byte, uint64) []byte) (through uint64) {
+	b.prev, b.prevBallot, b.entries = prev, l.ballotAt(prev), nil
 	if last <= prev {
-		return b, prev
+		return prev
 	}
 	if rewrite == nil && prev >= max(l.paged, l.newest.first) {
 		if b.entries = l.framed(prev, last); len(b.entries) <= limit {
-			return b, last
+			return last
 		}
 	}
 	if b.entries, through = l.encode(l.store.encoded[:0], prev, last, limit, rewrite); cap(b.entries) <= maxScratch {
 		l.store.encoded = b.entries
 	}
-	return b, through
+	return through
 }
 
 // encode appends a batch's entries: those after prev and through last, until it has about limit bytes. It returns the

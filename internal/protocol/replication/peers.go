@@ -109,7 +109,7 @@ func (p *peer) late() bool { return p.overdue || p.doubted > 0 }
 func (p *peer) troubled(now time.Duration) bool { return p.overdue || now < p.troubledUntil }
 
 func (ps *peers) noteSent(p *peer, g *Group, index uint64, now time.Duration) {
-	p.latest = sending{g, g.promised, index, now}
+	p.latest.group, p.latest.ballot, p.latest.index, p.latest.at = g, g.promised, index, now
 	if p.sample.group == nil {
 		p.sample = p.latest
 		if !slices.Contains(ps.timed, p) {

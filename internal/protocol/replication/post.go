@@ -65,17 +65,18 @@ func (n *Node) sendRound(p *peer) {
 	}
 }
 
-// logEntries adds some to the open record, with how far the log is committed and trimmed.
-func (g *Group) logEntries(b *batch) {
+// logEntries adds those of a message to the open record. It sets in the message how far the log is committed and trimmed.
+func (g *Group) logEntries(m *appendMessage) {
 	n := g.node
 	if !n.store.sixth {
-		g.write(append(b.prevBallot.Append(codec.Uint(g.beginRecord(recordEntries), b.prev)), b.entries...))
+		g.write(append(m.prevBallot.Append(codec.Uint(g.beginRecord(recordEntries), m.prev)), m.entries...))
 		return
 	}
-	if len(n.record.bytes)+len(b.entries) > recordBytes {
+	if len(n.record.bytes)+len(m.entries) > recordBytes {
 		n.closeRecord()
 	}
-	n.record.addAppend(n.Tag, g.log.shard, &appendMessage{batch: *b, commit: g.commit, trimTo: min(g.commit, g.trimTo)})
+	m.commit, m.trimTo = g.commit, min(g.commit, g.trimTo)
+	n.record.addAppend(n.Tag, g.log.shard, m)
 	g.unsaved = true
 }
 

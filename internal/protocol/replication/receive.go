@@ -19,7 +19,8 @@ func (n *Node) Receive(from cluster.NodeID, message []byte) error {
 	s := Split(message)
 	for count := together; count == together; {
 		for count = 0; count < together && s.Next(); count++ {
-			parts[count], groups[count] = s.Part, n.groupFor(&s.Head)
+			p := &parts[count]
+			p.Kind, p.Shard, p.Ballot, p.Fields, groups[count] = s.Kind, s.Shard, s.Ballot, s.Fields, n.groupFor(&s.Head)
 			if g := groups[count]; g != nil {
 				prefetch.Value(&g.hot)
 			}
@@ -50,6 +51,7 @@ func (g *Group) prefetchFor(p *Part) {
 		prefetch.Value(g.leader)
 	} else {
 		g.log.entries.prefetchEnd(len(p.Fields))
+		g.machine.Level()
 	}
 }
 

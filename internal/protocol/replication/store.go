@@ -70,7 +70,7 @@ func (g *Group) write(record []byte) {
 func (g *Group) Record() disk.Position {
 	g.logProposals()
 	g.apply()
-	g.logEntries(&batch{prev: g.log.applied, prevBallot: g.log.ballotAt(g.log.applied)})
+	g.logEntries(&appendMessage{batch: batch{prev: g.log.applied, prevBallot: g.log.ballotAt(g.log.applied)}})
 	return g.node.Written()
 }
 

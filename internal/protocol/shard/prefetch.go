@@ -56,6 +56,12 @@ func (s *Set) expect(shard int, key string) {
 // prefetchEntries is for groups whose committed entries are about to be applied.
 func (s *Set) prefetchEntries(groups []*replication.Group) {
 	for _, g := range groups {
+		if st := s.seats[g.Shard()]; st != nil {
+			prefetch.Value(st)
+			prefetch.Value(&st.replica)
+		}
+	}
+	for _, g := range groups {
 		if st := s.seats[g.Shard()]; st != nil && st.home != nil {
 			prefetch.Slice(st.home.waiters)
 			prefetch.Value(st.timers)

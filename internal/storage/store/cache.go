@@ -104,7 +104,7 @@ func (c *cache) current(id entryID) *cell {
 	return &e.cell
 }
 
-func (c *cache) get(id entryID) []byte { return c.value(*c.current(id)) }
+func (c *cache) get(id entryID) []byte { return c.value(c.current(id)) }
 
 // add caches a key that is not cached yet.
 func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *entry {
@@ -117,13 +117,15 @@ func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *en
 		prefetch.Value(c.at(c.freeIDs[len(c.freeIDs)-1]))
 	}
 	e := c.at(id)
-	*e = entry{cell: c.take(len(key) + len(value)), hash: uint32(hash), written: c.clock()}
+	*e = entry{}
+	e.page, e.offset = c.take(len(key) + len(value))
+	e.hash, e.written = uint32(hash), c.clock()
 	e.spaceHigh, e.spaceLow, e.keyLen, e.length = uint8(space>>16), uint16(space), uint32(len(key)), uint32(len(key)+len(value))
-	bytes := c.contents(e.cell)
+	bytes := c.contents(&e.cell)
 	copy(bytes[copy(bytes, key):], value)
 	c.index.Add(e.hash, id)
 	c.inUse.add(id)
-	c.bytes, c.large = c.bytes+c.size(id), c.large+largePart(c.room(e.cell))
+	c.bytes, c.large = c.bytes+c.size(id), c.large+largePart(c.room(&e.cell))
 	t := c.table(space)
 	t.ids = append(t.ids, id)
 	return e
@@ -151,7 +153,7 @@ func (c *cache) grow() {
 func (c *cache) splice(id entryID, keep int, rest []byte, hint usage) {
 	e, at := c.at(id), c.current(id)
 	old, kept := *at, int(e.keyLen)+keep
-	length, room := kept+len(rest), c.room(old)
+	length, room := kept+len(rest), c.room(at)
 	if !c.changedSinceFreeze(e) {
 		c.wanted += (entryBytes + room) * worthKeeping(c.frozenAt-e.written)
 	}
@@ -168,16 +170,15 @@ func (c *cache) splice(id entryID, keep int, rest []byte, hint usage) {
 		w.usage = w.usage.then(hint)
 	}
 	if shared || length > room || length < room/4 {
-		fresh := c.take(length + min(keep, length/8+16)) // what has grown will grow again
-		at.page, at.offset = fresh.page, fresh.offset
-		c.bytes += c.room(fresh) - room
-		c.large += largePart(c.room(fresh)) - largePart(room)
+		at.page, at.offset = c.take(length + min(keep, length/8+16)) // what has grown will grow again
+		c.bytes += c.room(at) - room
+		c.large += largePart(c.room(at)) - largePart(room)
 	}
 	at.length = uint32(length)
-	bytes, moved := c.contents(*at), at.page != old.page || at.offset != old.offset
+	bytes, moved := c.contents(at), at.page != old.page || at.offset != old.offset
 	copy(bytes[kept:], rest)
 	if moved {
-		copy(bytes, c.contents(old)[:kept])
+		copy(bytes, c.contents(&old)[:kept])
 	}
 	if moved && !shared {
 		c.free(old)
@@ -186,7 +187,7 @@ func (c *cache) splice(id entryID, keep int, rest []byte, hint usage) {
 
 // unlink takes an entry out of the index. The caller takes it off its table's list.
 func (c *cache) unlink(id entryID) {
-	room := c.room(*c.current(id))
+	room := c.room(c.current(id))
 	c.bytes, c.large = c.bytes-entryBytes-room, c.large-largePart(room)
 	c.index.Remove(c.at(id).hash, id)
 	c.inUse.remove(id)

@@ -3,6 +3,8 @@ package store
 import (
 	"math/bits"
 	"slices"
+
+	"rove.example/rove/internal/base/prefetch"
 )
 
 const (
@@ -26,10 +28,10 @@ type cell struct {
 
 // page is cut into cells of one size.
 type page struct {
-	bytes []byte
-	size  int
-	used  int
-	taken bitset[int]
+	bytes           []byte
+	size            int
+	used, fullWords int // of taken, at its start
+	taken           bitset[int]
 }
 
 // cells hands out cells. A page that empties may be cut anew, so memory follows the sizes in use.
@@ -45,11 +47,11 @@ func cellSize(length int) int {
 	return max(cellStep, (length+step-1)&^(step-1))
 }
 
-// take returns a cell with room for at least so many bytes.
-func (a *cells) take(room int) cell {
+// take returns where a cell lies that has room for at least so many bytes. It fetches the next of that size.
+func (a *cells) take(room int) (pageID uint32, offset uint16) {
 	size := cellSize(room)
 	if size > maxCell {
-		return cell{page: a.addPage(page{bytes: make([]byte, size), size: size})}
+		return a.addPage(page{bytes: make([]byte, size), size: size}), 0
 	}
 	open := &a.hasRoom[size/cellStep]
 	if len(*open) == 0 {
@@ -57,13 +59,15 @@ func (a *cells) take(room int) cell {
 	}
 	id := (*open)[len(*open)-1]
 	p := &a.pages[id]
-	place := p.taken.firstAbsent()
+	place := p.taken.firstAbsent(p.fullWords)
 	p.taken.add(place)
-	p.used++
+	p.used, p.fullWords = p.used+1, place/64
 	if p.full() {
 		*open = (*open)[:len(*open)-1]
+	} else {
+		prefetch.Slice(p.bytes[p.taken.firstAbsent(p.fullWords)*size:][:size])
 	}
-	return cell{page: id, offset: uint16(place * size)}
+	return id, uint16(place * size)
 }
 
 func (a *cells) emptyPage() (bytes []byte) {
@@ -92,8 +96,9 @@ func (a *cells) free(c cell) {
 		if p.full() {
 			*open = append(*open, c.page)
 		}
-		p.taken.remove(int(c.offset) / p.size)
-		p.used--
+		place := int(uint32(c.offset) / uint32(p.size))
+		p.taken.remove(place)
+		p.used, p.fullWords = p.used-1, min(p.fullWords, place/64)
 		if p.used > 0 || len(*open) == 1 {
 			return
 		}

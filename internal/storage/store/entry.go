@@ -54,7 +54,7 @@ func (u usage) then(hint usage) usage {
 	return revived
 }
 
-func (c cell) deleted() bool { return c.length == c.keyLen }
+func (c *cell) deleted() bool { return c.length == c.keyLen }
 
 // slab holds entries at fixed places, in few allocations.
 type slab struct {
@@ -64,7 +64,7 @@ type slab struct {
 
 func (s *slab) at(id entryID) *entry { return &s.chunks[id/chunkEntries][id%chunkEntries] }
 
-func (s *slab) contents(c cell) []byte { return s.pages[c.page].bytes[c.offset:][:c.length:c.length] }
+func (s *slab) contents(c *cell) []byte { return s.pages[c.page].bytes[c.offset:][:c.length:c.length] }
 
 // prefetch fetches some entries, and then their keys and values.
 func (s *slab) prefetch(ids []entryID) {
@@ -72,7 +72,7 @@ func (s *slab) prefetch(ids []entryID) {
 		prefetch.Value(s.at(id))
 	}
 	for _, id := range ids {
-		prefetch.Slice(s.contents(s.at(id).cell))
+		prefetch.Slice(s.contents(&s.at(id).cell))
 	}
 }
 
@@ -98,22 +98,22 @@ func (s *slab) prefetched(ids iter.Seq[entryID]) iter.Seq[entryID] {
 
 // key is valid until the entry changes.
 func (s *slab) key(id entryID) string {
-	c := s.at(id).cell
+	c := &s.at(id).cell
 	return codec.View(s.contents(c)[:c.keyLen])
 }
 
 // value is nil if the key is deleted.
-func (s *slab) value(c cell) []byte {
+func (s *slab) value(c *cell) []byte {
 	if c.deleted() {
 		return nil
 	}
 	return s.contents(c)[c.keyLen:]
 }
 
-func (s *slab) room(c cell) int { return s.pages[c.page].size }
+func (s *slab) room(c *cell) int { return s.pages[c.page].size }
 
 // size is the memory that an entry takes.
-func (s *slab) size(id entryID) int { return entryBytes + s.room(s.at(id).cell) }
+func (s *slab) size(id entryID) int { return entryBytes + s.room(&s.at(id).cell) }
 
 // bitset is a set of small numbers.
 type bitset[T ~int | ~uint32] []uint64
@@ -122,10 +122,12 @@ func (b bitset[T]) add(n T)      { b[n/64] |= 1 << (n % 64) }
 func (b bitset[T]) remove(n T)   { b[n/64] &^= 1 << (n % 64) }
 func (b bitset[T]) has(n T) bool { return b[n/64]&(1<<(n%64)) != 0 }
 
-// firstAbsent needs a set that is not full.
-func (b bitset[T]) firstAbsent() T {
-	i := slices.IndexFunc(b, func(word uint64) bool { return ^word != 0 })
-	return T(i*64 + bits.TrailingZeros64(^b[i]))
+// firstAbsent looks from a word on, and needs to find one.
+func (b bitset[T]) firstAbsent(word int) T {
+	for ^b[word] == 0 {
+		word++
+	}
+	return T(word*64 + bits.TrailingZeros64(^b[word]))
 }
 
 func (b bitset[T]) all() iter.Seq[T] {

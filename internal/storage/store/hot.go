@@ -27,7 +27,7 @@ func writeHot(dir directory, m *marker, snaps []*snapshot) error {
 		entries := &snap.slab
 		for id := range entries.prefetched(snap.hot.all()) {
 			e := entries.at(id)
-			value := entries.value(e.cell)
+			value := entries.value(&e.cell)
 			head = codec.Uint(codec.Bytes(codec.Uint(head[:0], e.space()), entries.key(id)), len(value))
 			w.write(head)
 			w.write(value)

@@ -204,7 +204,7 @@ func eachSpilled(snaps []*snapshot, visit func(space disk.Space, key string, val
 		for _, run := range inKeyOrder(all[:lanes]) {
 			for id := range run.slab.prefetched(slices.Values(run.ids)) {
 				if e := run.slab.at(id); !e.clean {
-					visit(run.space, run.slab.key(id), run.slab.value(e.cell))
+					visit(run.space, run.slab.key(id), run.slab.value(&e.cell))
 				}
 			}
 		}

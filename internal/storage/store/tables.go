@@ -80,14 +80,19 @@ type prefetching struct {
 func (s *Store) Prefetch(keys []disk.Key) {
 	c, w := s.cache, &s.prefetching
 	w.hashes = w.hashes[:0]
-	for _, key := range keys {
+	var space disk.Space
+	for i := range keys {
+		key := &keys[i]
 		hash := uint32(hashKey(key.Space, key.Name))
 		if key.FetchOnly {
 			c.index.Prefetch(hash)
 			continue
 		}
 		w.hashes = append(w.hashes, hash)
-		prefetch.Value(c.table(key.Space))
+		if key.Space != space {
+			space = key.Space
+			prefetch.Value(c.table(space))
+		}
 	}
 	w.ids = c.index.Guess(w.ids[:0], w.hashes)
 	c.prefetch(w.ids)
