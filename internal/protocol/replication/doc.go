@@ -9,7 +9,8 @@
 //
 //   - At the start, call Load and Replay before anything else, and SetSelf before the first Configure.
 //   - Give each Group every new placement of its shard, with Configure. Keep back the messages of a later epoch until then.
-//   - Call Apply after a run of Receive or Synced, and Flush at the end of each iteration, before the disk's sync begins.
+//   - Call Apply after a run of Receive or Synced, and Flush at the end of each iteration.
+//   - Call Post after any of the calls that send or log, before the frames leave and the disk's sync begins.
 //   - Begin an iteration no later than Due, and call Tick about every 20 ms.
 //   - Call Save before each checkpoint.
 //   - Call Group.Record before logging any change to the tables that depends on how far they are applied.
@@ -68,6 +69,9 @@
 //  18. Two holders go on alone only when neither hears the third.
 //     Otherwise one cut link would leave verdicts on two disks (TestAHolderThatOneOtherHearsStaysUp,
 //     TestTwoStopPublishingAloneOnceEitherHearsTheThird).
+//  19. A round means exactly its parts, in order, and each is answered only once the record that has it is synced.
+//     Otherwise one shard's entries would vouch for another's (needs_every_part, needs_ballot_of_part, needs_round_synced,
+//     needs_answer_to_wait, needs_record_order).
 //
 // The scripts are in testdata, and write 4.2b for the ballot of epoch 4, round 2 and the second member.
 package replication

@@ -13,7 +13,11 @@ import (
 func Describe(message []byte) string {
 	var parts []string
 	for s := Split(message); s.Next(); {
-		parts = append(parts, describePart(s.Head, codec.NewReader(s.Fields)))
+		text := describePart(s.Head, codec.NewReader(s.Fields))
+		if s.Shard > 0 {
+			text += fmt.Sprint(" in shard ", s.Shard)
+		}
+		parts = append(parts, text)
 	}
 	return strings.Join(parts, "; ")
 }

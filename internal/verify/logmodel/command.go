@@ -9,16 +9,23 @@ import (
 )
 
 var verbs = map[string]func(w *World, c Command, nodes nodeSet){
-	// Every script begins with a cluster of n nodes, and may end with heal.
-	"cluster": func(w *World, c Command, _ nodeSet) { w.found(c.N) },
-	"heal":    func(w *World, _ Command, _ nodeSet) { w.heal() },
-	"status":  onEach((*process).showStatus),
+	// Every script begins with a cluster of n nodes, which with twins has two shards. It may end with heal.
+	"cluster": func(w *World, c Command, _ nodeSet) { w.found(c.N, 1) },
+	"twins":   func(w *World, c Command, _ nodeSet) { w.found(c.N, 2) },
+	"heal": func(w *World, _ Command, _ nodeSet) {
+		for _, s := range w.shards {
+			s.heal()
+		}
+	},
+	// The later commands about a shard are for those whose bits are set in n. At first they are for all.
+	"choose": func(w *World, c Command, _ nodeSet) { w.chosen = c.N },
+	"status": onSeats((*seat).showStatus),
 
 	// What a member's caller does. An entry gets n bytes of padding, and with defer it may wait for others.
 	"write":     onWrite(false),
 	"defer":     onWrite(true),
-	"campaign":  onEach(campaign),
-	"appeal":    onEach(appeal),
+	"campaign":  onSeats(campaign),
+	"appeal":    onSeats(appeal),
 	"watermark": onEach(raiseWatermark),
 	"report":    func(w *World, _ Command, nodes nodeSet) { w.report(nodes) }, // as of the view that it has
 	"learn":     onEach((*process).learn),
@@ -40,6 +47,7 @@ var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 	// A disk syncs after each iteration, except between stall and sync. An old one is as at its last backup, or at the founding.
 	"stall":         onEach(func(p *process) { p.stalled = true }),
 	"sync":          onEach(func(p *process) { p.stalled = false }),
+	"sync-one":      onEach(func(p *process) { p.syncSome(1) }), // record
 	"checkpoint":    onEach((*process).checkpoint),
 	"backup":        onEach(backUp),
 	"restart":       func(w *World, _ Command, nodes nodeSet) { w.restart(nodes, 0, nil) },
@@ -53,7 +61,7 @@ var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 	// What the control group decides, rightly or not. A node that it takes for down goes on running.
 	"down":      func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Down) },
 	"up":        func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Up) },
-	"lagging":   onEach(reportLagging),
+	"lagging":   onSeats(reportLagging),
 	"rebalance": func(w *World, _ Command, _ nodeSet) { w.plan(true, func(*cluster.View) {}) },
 }
 
@@ -61,9 +69,22 @@ func onEach(act func(*process)) func(*World, Command, nodeSet) {
 	return func(w *World, _ Command, nodes nodeSet) { w.each(nodes, act) }
 }
 
+// onSeats lets each node act on the chosen shards, all in one iteration.
+func onSeats(act func(*seat)) func(*World, Command, nodeSet) {
+	return func(w *World, _ Command, nodes nodeSet) {
+		w.each(nodes, func(p *process) {
+			for number, s := range p.seats {
+				if w.chosen>>number&1 != 0 {
+					act(s)
+				}
+			}
+		})
+	}
+}
+
 func onWrite(deferrable bool) func(*World, Command, nodeSet) {
 	return func(w *World, c Command, nodes nodeSet) {
-		w.each(nodes, func(p *process) { w.write(p, c.N, deferrable) })
+		onSeats(func(s *seat) { s.write(c.N, deferrable) })(w, c, nodes)
 	}
 }
 
@@ -74,7 +95,7 @@ func onBadDisk(shows bool, from func(*process) image) func(*World, Command, node
 		if shows {
 			replaced = nodes
 		}
-		if w.whole() && len(c.Nodes) == 1 {
+		if !slices.ContainsFunc(w.shards, func(s *shard) bool { return !s.whole() }) && len(c.Nodes) == 1 {
 			w.restart(nodes, replaced, from)
 		}
 	}
@@ -89,30 +110,31 @@ func stepsOf(c Command) int {
 
 func backUp(p *process) { p.backup = p.disk.durable }
 
-func campaign(p *process) {
+func campaign(p *seat) {
 	if p.group != nil {
 		p.group.Campaign()
 	}
 }
 
-func appeal(p *process) {
+func appeal(p *seat) {
 	if p.group != nil {
 		p.group.Appeal()
 	}
 }
 
 // reportLagging is the word of a leader that has kept too many entries for a keeper.
-func reportLagging(p *process) {
+func reportLagging(p *seat) {
 	w := p.world
-	if m := w.view.Shards[0].Member(p.id); m != nil && m.Wants != cluster.Nothing && w.leader() != nil && w.leader() != p {
-		r := cluster.Report{Kind: cluster.Lagging, Epoch: w.leader().placement().Epoch, Node: p.id}
+	if m := w.newest().Member(p.id); m != nil && m.Wants != cluster.Nothing && w.leader() != nil && w.leader() != p {
+		r := cluster.Report{Shard: w.number, Kind: cluster.Lagging, Epoch: w.leader().placement().Epoch, Node: p.id}
 		w.plan(false, func(v *cluster.View) { placement.Apply(v, r, w.now) })
 	}
 }
 
 func raiseWatermark(p *process) {
-	p.world.watermark++
-	p.node.RaiseWatermark(p.world.watermark)
+	w := p.seats[0].world
+	w.watermark++
+	p.node.RaiseWatermark(w.watermark)
 }
 
 func (w *World) pick(c Command, deliver, remove bool) {

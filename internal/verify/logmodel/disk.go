@@ -10,7 +10,7 @@ import (
 // image is what a disk holds after a power cut: the last checkpoint, and the records that were synced since.
 type image struct {
 	logs    map[disk.Key][]byte
-	tables  tables
+	tables  []tables // by shard
 	records [][]byte
 }
 
@@ -35,12 +35,14 @@ func (d *memoryDisk) AppendWAL(record []byte) disk.Position {
 	return d.written
 }
 
-func (d *memoryDisk) sync() {
-	d.durable.records, d.unsynced = append(slices.Clip(d.durable.records), d.unsynced...), nil
+// sync makes up to so many more records durable, and returns the position of the last.
+func (d *memoryDisk) sync(records int) disk.Position {
+	records = min(records, len(d.unsynced))
+	d.durable.records, d.unsynced = append(slices.Clip(d.durable.records), d.unsynced[:records]...), slices.Clone(d.unsynced[records:])
+	return d.written - disk.Position(len(d.unsynced))
 }
 
-func (d *memoryDisk) checkpoint(t tables) {
-	t.entries = slices.Clone(t.entries)
+func (d *memoryDisk) checkpoint(t []tables) {
 	d.durable, d.unsynced = image{logs: maps.Clone(d.logs), tables: t}, nil
 }
 

@@ -1,4 +1,4 @@
-// Package logmodel runs one shard's log on a few machines, with the real replication package and the real
+// Package logmodel runs the log of one shard, or of two that share their rounds, on a few machines, with the real replication package and the real
 // placement planner, and checks the invariants that package replication lists at every step.
 //
 // The network, the disks, the clock and the control group are models. So are the tables, which are a list of

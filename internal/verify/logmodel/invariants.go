@@ -59,7 +59,7 @@ type election struct {
 	watermark uint64
 }
 
-func (w *World) checkApplied(p *process, index uint64, name string) {
+func (w *shard) checkApplied(p *seat, index uint64, name string) {
 	if w.lossy {
 		return
 	}
@@ -83,7 +83,7 @@ func (w *World) checkApplied(p *process, index uint64, name string) {
 
 // committer returns the ballot that has committed an entry which a process is the first to apply, and whether an earlier one proposed it.
 // Unless the process leads, it must itself have committed that very entry late.
-func (w *World) committer(p *process, index uint64, name string) (_ replication.Ballot, inherited bool) {
+func (w *shard) committer(p *seat, index uint64, name string) (_ replication.Ballot, inherited bool) {
 	for _, s := range w.late {
 		if s.node == p.id && s.index >= int(index) && s.ballot.Epoch == p.placement().Epoch {
 			proposed, own := w.proposals[slot{s.ballot, int(index)}]
@@ -95,7 +95,7 @@ func (w *World) committer(p *process, index uint64, name string) (_ replication.
 	return p.group.Ballot(), index < p.group.First()
 }
 
-func (w *World) checkCommittedLate(s lateCommit) {
+func (w *shard) checkCommittedLate(s lateCommit) {
 	if !w.lossy {
 		w.late = append(w.late, s)
 		w.checkLateCommits()
@@ -103,7 +103,7 @@ func (w *World) checkCommittedLate(s lateCommit) {
 }
 
 // checkLateCommits holds what former leaders took for committed against all that has been applied, and against every election.
-func (w *World) checkLateCommits() {
+func (w *shard) checkLateCommits() {
 	for _, s := range w.late {
 		name := w.proposals[s.slot]
 		check(s.index > len(w.commits) || w.commits[s.index-1].name == name, agreementInvariant, "%v has committed %q late, and another entry is applied at %d", s.ballot, name, s.index)
@@ -114,13 +114,13 @@ func (w *World) checkLateCommits() {
 }
 
 // checkDurable asks for no whole copy of an inherited entry. No host is answered for one until package shard has seen to that.
-func (w *World) checkDurable(s *cluster.Shard, name string, inherited bool) {
+func (w *shard) checkDurable(s *cluster.Shard, name string, inherited bool) {
 	present, synced, able, copies := 0, 0, 0, 0
 	for _, m := range s.Members {
 		if m.Away {
 			continue
 		}
-		p := w.process(m.Node)
+		p := w.seat(m.Node)
 		whole := slices.Contains(p.synced, held{name, true})
 		has, keepsStates := whole || slices.Contains(p.synced, held{name, false}), m.Wants != cluster.Keys
 		present, synced = present+1, synced+count(has)
@@ -137,7 +137,7 @@ func count(b bool) int {
 	return 0
 }
 
-func (w *World) checkElected(p *process) {
+func (w *shard) checkElected(p *seat) {
 	g := p.group
 	if i := slices.IndexFunc(w.elections, func(e election) bool { return e.ballot == g.Ballot() }); i >= 0 {
 		check(w.elections[i].node == p.id, oneLeaderInvariant, "nodes %d and %d have won %v", w.elections[i].node, p.id, g.Ballot())
@@ -158,7 +158,7 @@ func (w *World) checkElected(p *process) {
 }
 
 // checkInherited holds an election against a commit, whichever came first.
-func (w *World) checkInherited(e *election, index int, c commit) {
+func (w *shard) checkInherited(e *election, index int, c commit) {
 	if !e.ballot.After(c.ballot) {
 		return
 	}
@@ -171,21 +171,22 @@ func (w *World) checkInherited(e *election, index int, c commit) {
 }
 
 // checkNotBehind is for a member that cannot get the entries that follow its log. Only a new keeper or a bad disk may come to that.
-func (w *World) checkNotBehind(p *process) {
+func (w *shard) checkNotBehind(p *seat) {
 	if w.lossy || p.view == nil || p.damaged || p.level == cluster.Nothing {
 		return
 	}
-	then, now := p.placement().Member(p.id), w.view.Shards[0].Member(p.id)
+	then, now := p.placement().Member(p.id), w.newest().Member(p.id)
 	check(then == nil || now == nil || min(then.Has, now.Has) == cluster.Nothing, retentionInvariant, "the entries that keeper %d lacks are gone", p.id)
 }
 
 // checkKeepsCopy is for a member whose tables go. It must have set them aside, unless three others have had whole ones.
-func (w *World) checkKeepsCopy(p *process) {
+func (w *shard) checkKeepsCopy(p *seat) {
 	isAside, others := p.isAside, 0
-	if p.isAside = false; isAside || w.lossy || p.view == nil || p.level == cluster.Nothing || p.group.End() == 0 {
+	blank := p.group.End() == 0 || p.syncedAt.End == 0 && len(p.unsynced) == 0 && len(p.entries) == 0 // its log may have just gone on from the leader's base
+	if p.isAside = false; isAside || w.lossy || p.view == nil || p.level == cluster.Nothing || blank {
 		return
 	}
-	for _, other := range w.processes {
+	for _, other := range w.seats() {
 		others += count(other != p && (other.level != cluster.Nothing || other.damaged || other.hasGivenUp))
 	}
 	check(others >= cluster.FullQuorum, copiesInvariant, "node %d deletes its tables, and %d others have whole ones", p.id, others)
@@ -193,13 +194,13 @@ func (w *World) checkKeepsCopy(p *process) {
 }
 
 // whole reports whether the view shows nothing left to repair.
-func (w *World) whole() bool {
-	s := &w.view.Shards[0]
+func (w *shard) whole() bool {
+	s := w.newest()
 	return s.Mode == cluster.Normal && len(s.Past) == 0 && !slices.ContainsFunc(s.Members, incomplete) && len(s.Holders()) >= 2
 }
 
 // heal ends all faults. The shard must then commit a new entry, and be whole with that entry on every keeper.
-func (w *World) heal() {
+func (w *shard) heal() {
 	w.changeView(w.everyone(), cluster.Up)
 	for _, p := range w.processes {
 		p.stalled = false
@@ -213,10 +214,11 @@ func (w *World) heal() {
 		leader := w.leader()
 		switch {
 		case leader == nil:
-			w.each(w.everyone(), appeal)
+			w.each(w.everyone(), func(p *process) { appeal(p.seats[w.number]) })
 			w.acceptLoss()
 		case leader.group.Ballot() != writer:
-			w.write(leader, 0, false)
+			leader.write(0, false)
+			leader.iterate()
 			writer, index = leader.group.Ballot(), leader.group.End()
 			continue
 		case leader.group.Applied() >= index && w.whole() && w.keepersHave(leader, index):
@@ -224,12 +226,12 @@ func (w *World) heal() {
 		}
 		w.wait(w.everyone(), 250)
 	}
-	check(false, progressInvariant, "the shard is not whole 30 s after the last fault: %s", showShard(&w.view.Shards[0]))
+	check(false, progressInvariant, "the shard is not whole 30 s after the last fault: %s", showShard(w.newest()))
 }
 
-func (w *World) keepersHave(leader *process, index uint64) bool {
-	return !slices.ContainsFunc(w.view.Shards[0].Members, func(m cluster.Member) bool {
-		p := w.process(m.Node)
+func (w *shard) keepersHave(leader *seat, index uint64) bool {
+	return !slices.ContainsFunc(w.newest().Members, func(m cluster.Member) bool {
+		p := w.seat(m.Node)
 		check(p.level >= m.Has, tablesInvariant, "the view trusts node %d with more than its tables have", p.id)
 		if m.Wants == cluster.Nothing || p.position().End < index {
 			return m.Wants != cluster.Nothing

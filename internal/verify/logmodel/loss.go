@@ -26,7 +26,7 @@ func (w *World) acceptLoss() {
 }
 
 // endReset lets a home that has won after a reset go on from its own log.
-func (p *process) endReset() {
+func (p *seat) endReset() {
 	if blank := p.group.EndReset(); blank {
 		p.world.tracef("%d jumps", p.id)
 		p.assumeStates()
@@ -34,9 +34,9 @@ func (p *process) endReset() {
 }
 
 // lossReports returns what the process has to say about a loss.
-func (p *process) lossReports(among nodeSet) []cluster.Report {
+func (p *seat) lossReports(among nodeSet) []cluster.Report {
 	s := p.placement()
-	r := cluster.Report{Epoch: s.Epoch, Node: p.id}
+	r := cluster.Report{Shard: p.world.number, Epoch: s.Epoch, Node: p.id}
 	switch {
 	case s.Mode == cluster.Force && s.Home() == p.id:
 		best := p.newestDisk(among)
@@ -51,15 +51,15 @@ func (p *process) lossReports(among nodeSet) []cluster.Report {
 	return []cluster.Report{r}
 }
 
-func (p *process) newestDisk(among nodeSet) *process {
+func (p *seat) newestDisk(among nodeSet) *seat {
 	s, best := p.placement(), p
-	trusted := func(q *process) cluster.Level {
+	trusted := func(q *seat) cluster.Level {
 		if m := s.Member(q.id); m != nil && m.Trusted() {
 			return q.level
 		}
 		return cluster.Nothing
 	}
-	for _, q := range p.world.processes {
+	for _, q := range p.world.seats() {
 		order := cmp.Or(
 			cmp.Compare(min(q.level, cluster.Keys), min(best.level, cluster.Keys)), cmp.Compare(trusted(q), trusted(best)),
 			q.position().Compare(best.position()), cmp.Compare(q.level, best.level),

@@ -11,8 +11,8 @@ import (
 type Coverage struct{ Commits, Elections, Recoveries, Resets int }
 
 // Random runs so many commands that a seed draws, and then heals. Each seed has its own cluster and its own mix of faults.
-// With losses, it also restores any number of disks from their backups.
-func Random(seed uint64, length int, losses bool) (Coverage, *Counterexample) {
+// With losses, it also restores any number of disks from their backups. With twins, two shards share the rounds.
+func Random(seed uint64, length int, losses, twins bool) (Coverage, *Counterexample) {
 	r, w := rand.New(rand.NewPCG(seed, 0)), new(World)
 	var mix []string
 	for _, verb := range []string{"write", "run", "talk", "deliver"} {
@@ -27,7 +27,11 @@ func Random(seed uint64, length int, losses bool) (Coverage, *Counterexample) {
 	if losses {
 		mix = append(mix, "restore", "recover")
 	}
-	commands := []Command{{Verb: "cluster", N: []int{2, 3, 4, 5, 5, 5, 6, 7}[r.IntN(8)]}}
+	founding := "cluster"
+	if twins {
+		founding, mix = "twins", append(mix, "choose", "choose", "choose", "lose", "stall", "sync-one", "sync-one")
+	}
+	commands := []Command{{Verb: founding, N: []int{2, 3, 4, 5, 5, 5, 6, 7}[r.IntN(8)]}}
 	padding := []int{0, 0, 5000, 40_000}[r.IntN(4)] // enough for pages, and for several messages and fetches
 	for {
 		if err := w.Run(commands[len(commands)-1]); err != nil {
@@ -35,7 +39,7 @@ func Random(seed uint64, length int, losses bool) (Coverage, *Counterexample) {
 		}
 		switch {
 		case len(commands) > length:
-			return Coverage{len(w.commits), len(w.elections), int(w.origins), int(w.view.Shards[0].Resets)}, nil
+			return Coverage{len(w.shards[0].commits), len(w.shards[0].elections), int(w.origins), int(w.view.Shards[0].Resets)}, nil
 		case len(commands) == length:
 			commands = append(commands, Command{Verb: "heal"})
 		default:
@@ -59,12 +63,15 @@ func (w *World) draw(r *rand.Rand, verb string, padding int) Command {
 			c.Nodes, c.N = []cluster.NodeID{m.from, m.to}, r.IntN(3)*r.IntN(2)
 		}
 	case "campaign", "appeal":
-		holders := append(w.view.Shards[0].Holders(), w.view.Shards[0].Home())
+		s := &w.view.Shards[w.chosen>>1]
+		holders := append(s.Holders(), s.Home())
 		c.Nodes[0] = holders[r.IntN(len(holders))]
-	case "restart", "restore", "up", "sync", "checkpoint":
+	case "restart", "restore", "up", "sync", "sync-one", "checkpoint":
 		if r.IntN(2) == 0 {
 			c.Nodes = w.drawMost(r)
 		}
+	case "choose":
+		c.Nodes, c.N = nil, 1+r.IntN(3)
 	case "rebalance", "recover":
 		c.Nodes = nil
 	}

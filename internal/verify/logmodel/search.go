@@ -9,7 +9,7 @@ import (
 
 // The ignored fields are spare memory, counts, and a second index of the peers.
 var hasher = &search.Hasher{Ignores: func(f reflect.StructField) bool {
-	return slices.Contains([]string{"scratch", "rewritten", "spare", "Stats", "byID"}, f.Name)
+	return slices.Contains([]string{"scratch", "rewritten", "encoded", "spare", "Stats", "byID"}, f.Name)
 }}
 
 // New returns a world before its first command.

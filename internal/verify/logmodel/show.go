@@ -3,6 +3,7 @@ package logmodel
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"rove.example/rove/internal/model/cluster"
 )
@@ -11,6 +12,14 @@ import (
 func RoleName(role cluster.Level) string { return [...]string{"spare", "witness", "holder"}[role] }
 
 func levelName(level cluster.Level) string { return [...]string{"nothing", "keys", "states"}[level] }
+
+func (w *World) showPlacements() string {
+	var all []string
+	for i := range w.view.Shards {
+		all = append(all, showShard(&w.view.Shards[i]))
+	}
+	return strings.Join(all, " | ")
+}
 
 // showShard puts a placement into words. A question mark follows an acceptor that has restarted.
 func showShard(s *cluster.Shard) string {
@@ -49,7 +58,7 @@ func showShard(s *cluster.Shard) string {
 	return text
 }
 
-func (p *process) showStatus() {
+func (p *seat) showStatus() {
 	if p.group == nil {
 		p.world.tracef("%d has no log", p.id)
 		return

@@ -44,6 +44,8 @@ func (t *tables) Join(role cluster.Level, origin uint64, fromStart bool) {
 	}
 }
 
+func (t *tables) clone() tables { return tables{t.role, t.level, t.origin, slices.Clone(t.entries)} }
+
 func (t *tables) append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(codec.Uint(b, t.role), t.level), t.origin)
 	return codec.AppendList(b, t.entries, codec.Bytes)
@@ -54,7 +56,7 @@ func readTables(r *codec.Reader) tables {
 }
 
 // Apply implements replication.Machine, as do the methods below and those of tables.
-func (p *process) Apply(index uint64, entry []byte) {
+func (p *seat) Apply(index uint64, entry []byte) {
 	name := entryName(entry)
 	p.world.checkApplied(p, index, name)
 	if p.level != cluster.Nothing {
@@ -62,44 +64,43 @@ func (p *process) Apply(index uint64, entry []byte) {
 	}
 }
 
-func (p *process) Appended(entry []byte) {
-	p.unsynced = append(p.unsynced, held{entryName(entry), bytes.HasPrefix(entry, wholeMark) || p.level == cluster.States})
+func (p *seat) Appended(entry []byte) {
+	p.hold(entryName(entry), bytes.HasPrefix(entry, wholeMark) || p.level == cluster.States)
 }
 
-func (*process) Ready() bool { return true }
+func (*seat) Ready() bool { return true }
 
-func (p *process) Clear() {
+func (p *seat) Clear() {
 	p.world.checkNotBehind(p)
 	p.world.checkKeepsCopy(p)
 	p.tables = tables{origin: p.origin}
 }
 
-func (p *process) Join(role cluster.Level, origin uint64, fromStart bool) {
+func (p *seat) Join(role cluster.Level, origin uint64, fromStart bool) {
 	if role == cluster.Nothing {
 		p.world.checkKeepsCopy(p)
 	}
 	p.tables.Join(role, origin, fromStart)
 }
 
-func (p *process) SetAside() { p.isAside = true }
+func (p *seat) SetAside() { p.isAside = true }
 
-func (p *process) AppendWhole(b []byte, index uint64) []byte {
+func (p *seat) AppendWhole(b []byte, index uint64) []byte {
 	entry := p.group.Entry(index)
 	return append(append(b, wholeMark...), bytes.TrimPrefix(entry, wholeMark)...)
 }
 
-func (p *process) Truncated()    {}
-func (p *process) StateChanged() {}
-func (p *process) Progressed()   {}
+func (p *seat) Truncated()    {}
+func (p *seat) StateChanged() {}
+func (p *seat) Progressed()   {}
 
-func (p *process) CommittedLate(ballot replication.Ballot, index uint64) {
+func (p *seat) CommittedLate(ballot replication.Ballot, index uint64) {
 	p.world.checkCommittedLate(lateCommit{slot{ballot, int(index)}, p.id})
 }
 
 // replaceTables logs and makes the change that a copy or a state recovery ends with.
-func (p *process) replaceTables(t tables) {
+func (p *seat) replaceTables(t tables) {
 	p.group.Record()
-	t.entries = slices.Clone(t.entries)
-	p.disk.AppendWAL(t.append([]byte{tablesTag}))
-	p.tables = t
+	p.disk.AppendWAL(t.append([]byte{tablesTag, byte(p.world.number)}))
+	p.tables = t.clone()
 }

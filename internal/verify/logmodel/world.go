@@ -34,11 +34,37 @@ type World struct {
 	network   []message  // in the order of sending
 	view      *cluster.View
 	planner   placement.Planner
-	history
+	shards    []*shard
+	chosen    int // has a bit for each shard that commands are about
 
 	lossy              bool // more disks have been bad than the protocol bears
 	writes             int
 	origins, watermark uint64
+}
+
+// shard is one shard's part of the world.
+type shard struct {
+	*World
+	number int
+	history
+}
+
+func (w *shard) newest() *cluster.Shard { return &w.view.Shards[w.number] }
+
+func (w *shard) seat(id cluster.NodeID) *seat { return w.process(id).seats[w.number] }
+
+func (w *shard) seats() (seats []*seat) {
+	for _, p := range w.processes {
+		seats = append(seats, p.seats[w.number])
+	}
+	return seats
+}
+
+func (w *shard) tracef(format string, args ...any) {
+	if w.number > 0 {
+		format += " in shard " + strconv.Itoa(w.number)
+	}
+	w.World.tracef(format, args...)
 }
 
 type message struct {
@@ -66,32 +92,34 @@ func (w *World) tracef(format string, args ...any) {
 	}
 }
 
-// found makes nodes 1 and 2 the holders, 3 the witness, and 4 and 5 the spares, as far as there are so many. Node 1 commits one entry.
-func (w *World) found(nodes int) {
-	w.now, w.watermarks, w.proposals = time.Second, map[string]uint64{}, map[slot]string{}
-	w.view = &cluster.View{Index: 1, Shards: []cluster.Shard{{Epoch: 1}}}
-	roles := []cluster.Level{cluster.States, cluster.States, cluster.Keys, cluster.Nothing, cluster.Nothing}
+// found makes nodes 1 and 2 the holders of each shard, 3 the witness, and 4 and 5 the spares, as far as there are so many. Node 1 commits one entry in each.
+func (w *World) found(nodes, shards int) {
+	w.now, w.view, w.chosen = time.Second, &cluster.View{Index: 1}, 1<<shards-1
+	var members []cluster.Member
+	for i, role := range []cluster.Level{cluster.States, cluster.States, cluster.Keys, cluster.Nothing, cluster.Nothing}[:min(nodes, 5)] {
+		members = append(members, cluster.Member{Node: cluster.NodeID(i + 1), Wants: role, Has: role})
+	}
+	for number := range shards {
+		w.view.Shards = append(w.view.Shards, cluster.Shard{Epoch: 1, Members: slices.Clone(members)})
+		w.shards = append(w.shards, &shard{w, number, history{watermarks: map[string]uint64{}, proposals: map[slot]string{}}})
+	}
 	for i := range nodes {
-		id, s := cluster.NodeID(i+1), &w.view.Shards[0]
-		w.view.Nodes = append(w.view.Nodes, cluster.Node{ID: id, Holds: true})
-		w.processes = append(w.processes, w.start(&machine{id: id}, image{}))
-		if i < len(roles) {
-			s.Members = append(s.Members, cluster.Member{Node: id, Wants: roles[i], Has: roles[i]})
-		}
+		m := &machine{id: cluster.NodeID(i + 1), pasts: make([]past, shards)}
+		w.view.Nodes, w.processes = append(w.view.Nodes, cluster.Node{ID: m.id, Holds: true}), append(w.processes, w.start(m, image{}))
 	}
 	trace := w.Trace
 	w.Trace = nil
 	w.run(w.everyone(), maxSteps, true)
-	w.write(w.process(1), 0, false)
+	onWrite(false)(w, Command{}, w.everyone())
 	w.run(w.everyone(), maxSteps, true)
 	w.each(w.everyone(), backUp)
 	w.Trace = trace
-	w.tracef("view: %s", showShard(&w.view.Shards[0]))
+	w.tracef("view: %s", w.showPlacements())
 }
 
 // leader returns the process that leads in the latest ballot, or nil.
-func (w *World) leader() (leader *process) {
-	for _, p := range w.processes {
+func (w *shard) leader() (leader *seat) {
+	for _, p := range w.seats() {
 		if p.is(replication.Leading) && (leader == nil || p.group.Ballot().After(leader.group.Ballot())) {
 			leader = p
 		}
@@ -99,17 +127,18 @@ func (w *World) leader() (leader *process) {
 	return leader
 }
 
-func (w *World) write(p *process, padding int, deferrable bool) {
+func (p *seat) write(padding int, deferrable bool) {
+	w := p.world
 	if !p.is(replication.Leading) {
 		return
 	}
 	w.writes++
 	name := "w" + strconv.Itoa(w.writes)
-	w.watermarks[name], p.unsynced = p.node.Watermark(), append(p.unsynced, held{name, true})
+	w.watermarks[name] = p.node.Watermark()
+	p.hold(name, true)
 	p.group.Propose(append([]byte(name), bytes.Repeat([]byte{'.'}, padding)...), deferrable)
 	w.proposals[slot{p.group.Ballot(), int(p.group.End())}] = name
 	p.deferred = p.deferred || deferrable
-	p.iterate()
 }
 
 func (w *World) deliver(m message) {
@@ -118,7 +147,7 @@ func (w *World) deliver(m message) {
 		w.tracef("%d>%d %s", m.from, m.to, w.Describe(m.body))
 	}
 	for parts.Next() {
-		if p.view == nil || parts.Ballot.Epoch > p.placement().Epoch {
+		if p.view == nil || parts.Ballot.Epoch > p.view.Shards[parts.Shard].Epoch {
 			p.learn()
 		}
 	}
@@ -197,9 +226,11 @@ func (w *World) spreadView(among nodeSet) (news bool) {
 func (w *World) report(among nodeSet) (news bool) {
 	var reports []cluster.Report
 	for _, p := range w.processes {
-		if among.Has(p.id) {
-			news = p.copyTables(among) || news
-			reports = slices.Concat(reports, p.reports(), p.lossReports(among))
+		for _, s := range p.seats {
+			if among.Has(p.id) {
+				news = s.copyTables(among) || news
+				reports = slices.Concat(reports, s.reports(), s.lossReports(among))
+			}
 		}
 	}
 	if len(reports) == 0 {
@@ -212,15 +243,15 @@ func (w *World) report(among nodeSet) (news bool) {
 	}) || news
 }
 
-// plan has the control group agree on the next view, and reports whether the shard's placement has changed.
+// plan has the control group agree on the next view, and reports whether a shard's placement has changed.
 func (w *World) plan(rebalance bool, edit func(*cluster.View)) bool {
-	was := showShard(&w.view.Shards[0])
+	was := w.showPlacements()
 	next := *w.view
 	next.Index, next.Nodes, next.Shards = next.Index+1, slices.Clone(next.Nodes), slices.Clone(next.Shards)
 	edit(&next)
 	w.planner.Plan(&next, w.now, rebalance)
 	w.view = &next
-	is := showShard(&next.Shards[0])
+	is := w.showPlacements()
 	if is != was {
 		w.tracef("view: %s", is)
 	}
@@ -260,8 +291,10 @@ func (w *World) restart(nodes, replaced nodeSet, from func(*process) image) {
 			w.processes[i] = w.start(old.machine, from(old))
 		} else {
 			w.processes[i] = w.start(old.machine, old.disk.durable)
-			was, is := old.syncedAt, w.processes[i].position()
-			check(is.Compare(was) == 0 || old.deferred, replayInvariant, "node %d had synced %d@%v, and restarts with %d@%v", old.id, was.End, was.Last, is.End, is.Last)
+			for shard, s := range old.seats {
+				was, is := s.syncedAt, w.processes[i].seats[shard].position()
+				check(is.Compare(was) == 0 || s.deferred, replayInvariant, "node %d had synced %d@%v, and restarts with %d@%v", old.id, was.End, was.Last, is.End, is.Last)
+			}
 		}
 		w.processes[i].learn()
 	}
