@@ -92,6 +92,22 @@ func (e *Env) noteRecent(version uint64, c *compiledRules) {
 	e.recent[version] = *c
 }
 
+// Entity is Rules, for one entity. Most calls in a row want the same.
+func (e *Env) Entity(version uint64, name string) *rules.Entity {
+	last := &e.lastEntity
+	if last.Entity == nil || last.version != version || last.Name != name || last.at != e.Now || last.asOf != e.NewestRules() {
+		last.Entity, last.version, last.at, last.asOf = e.Rules(version).Entity(name), version, e.Now, e.NewestRules()
+	}
+	return last.Entity
+}
+
+type lastEntity struct {
+	*rules.Entity
+	version uint64
+	at      time.Duration
+	asOf    uint64
+}
+
 // RulesDigest tells a version from any other text that has had its number. It is 0 if the view lacks the version.
 func (e *Env) RulesDigest(version uint64) uint32 {
 	if version = rulebook.Latest(version); version == 0 || version > e.NewestRules() {

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/prefetch"
 	"rove.example/rove/internal/model/cluster"
@@ -14,7 +16,7 @@ const prefetchEvents = 32
 // prefetching is the memory for that.
 type prefetching struct {
 	hashes    []uint32
-	ids       []residentID
+	ids, done []residentID
 	residents []*resident
 	names     []name
 	keys      []byte // what names alias
@@ -29,11 +31,12 @@ func (h *Host) Prefetch(messages [][]byte) {
 			w.hashes = append(w.hashes, hashKey(r.View()))
 		case peerproto.KindDone:
 			if id := r.Below(int(h.residents.places())); id != 0 {
-				w.ids = append(w.ids, residentID(id))
+				w.done = append(w.done, residentID(id))
 			}
 		}
 	}
 	h.prefetch()
+	h.prefetchDone()
 }
 
 // prefetchFor returns the names of some events' monitors, valid until the next call, and prefetches their residents.
@@ -81,11 +84,42 @@ func (h *Host) prefetch() {
 	for _, s := range active {
 		prefetch.Slice(s.events)
 		prefetch.Value(&h.env.Leaders()[s.shard])
+		prefetch.Value(h.stalls.of(s.shard))
+	}
+	active = slices.DeleteFunc(active, func(s *resident) bool { return len(s.events) == 0 })
+	for _, s := range active {
+		prefetch.Value(s.events[0].event())
 	}
 	for _, s := range active {
-		if len(s.events) > 0 && s.phase != committing {
-			prefetch.Value(s.events[0].event())
-		}
+		e := s.events[0].event()
+		prefetch.Slice(codec.Unview(e.Source)) // its type and the sources in its past follow
+		prefetch.Slice(e.After)
 	}
 	w.hashes, w.ids, w.residents = w.hashes[:0], w.ids[:0], w.residents[:0]
+}
+
+// prefetchDone is for operations that are about to end, and so need neither their states nor their events.
+func (h *Host) prefetchDone() {
+	w := &h.prefetching
+	for _, id := range w.done {
+		prefetch.Value(h.residents.at(id))
+	}
+	for _, id := range w.done {
+		if s := h.residents.at(id); s.operation != nil {
+			prefetch.Value(s.operation)
+			prefetch.Value(&h.residents.busy[s.place])
+			w.residents = append(w.residents, s)
+		}
+	}
+	for _, s := range w.residents {
+		prefetch.Slice(s.events)
+		prefetch.Value(h.stalls.of(s.shard))
+		h.env.Witnessed.Prefetch(s.shard)
+	}
+	for _, s := range w.residents {
+		if len(s.events) > 0 {
+			prefetch.Value(s.events[0].batch)
+		}
+	}
+	w.done, w.residents = w.done[:0], w.residents[:0]
 }

@@ -75,7 +75,7 @@ func (h *Host) Told(about event.Subject, told *event.Told) {
 		Entity: about.Entity, Key: about.Key, ID: about.ID, Digest: about.Digest, Type: event.AnswerType, Emitted: h.env.Now,
 		Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true},
 	}
-	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now, arrived: h.env.Now}})
+	h.enqueue(n, &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now, arrived: h.env.Now}, 0)
 	if s := h.residents.findNamed(n); s.phase == parked && h.stalls.of(s.shard).shut { // the events before it wait for room
 		last := len(s.events) - 1
 		s.events = slices.Insert(s.events[:last], 0, s.events[last])

@@ -31,6 +31,8 @@ const (
 	loadedFactor     = 8
 	// Past denseState, a state is mostly values, which loading only copies into a buffer with room to grow.
 	denseState = 1 << 20
+	// leastGrowth is room for what a few events add to a state.
+	leastGrowth = 96
 	// spareBuffers is how many free residents keep their buffers.
 	spareBuffers   = 2048
 	chunkResidents = 128
@@ -76,7 +78,7 @@ func (s *resident) setState(keep int, rest []byte) {
 	invariant.Check(keep <= len(s.state()), "a host keeps no more of a state than it has")
 	s.bytes = s.bytes[:int(s.keyLen)+keep]
 	if size := len(s.bytes) + len(rest); size > cap(s.bytes) {
-		s.bytes = append(slices.Grow([]byte(nil), size+size/4), s.bytes...)
+		s.bytes = append(slices.Grow([]byte(nil), size+max(size/4, leastGrowth)), s.bytes...)
 	}
 	s.bytes = append(s.bytes, rest...)
 }
@@ -193,7 +195,9 @@ func (t *residents) forget(s *resident) {
 	t.countIdle(s, -1)
 	t.index.Remove(s.hash, s.id)
 	t.free = append(t.free, s.id)
-	*s = (resident{bytes: s.bytes[:0]})
+	bytes := s.bytes[:0]
+	*s = resident{}
+	s.bytes = bytes
 	if len(t.free) > spareBuffers || cap(s.bytes) > largeState {
 		s.bytes = nil
 	}

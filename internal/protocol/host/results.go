@@ -85,17 +85,17 @@ func (r *slowResults) add(known quickResult, now time.Duration) {
 }
 
 // recallResult returns Retry unless an earlier try of the event has had a result that still holds.
-func (h *Host) recallResult(key string, w *waiting) request.Result {
+func (h *Host) recallResult(key string, b *batch, index int) request.Result {
 	r := &h.results
-	if !w.batch.posted || len(r.recent)+len(r.older) == 0 {
+	if !b.posted || len(r.recent)+len(r.older) == 0 {
 		return request.Retry
 	}
-	id := identity(w.event())
+	id := identity(&b.Events[index])
 	known, found := r.recent[id]
 	if !found {
 		known, found = r.older[id]
 	}
-	if !found || known.era != h.eraOf(key) || h.env.Now-known.at >= h.repeatsFor(w.event()) {
+	if !found || known.era != h.eraOf(key) || h.env.Now-known.at >= h.repeatsFor(&b.Events[index]) {
 		return request.Retry
 	}
 	return known.result

@@ -136,7 +136,7 @@ func (h *Host) startSlowFold(s *resident) {
 		f.monitor, f.state = nil, slices.Clone(s.state())
 	}
 	s.phase, s.slow, f.pieceCache, f.room = searching, f, h.pieceCaches.lend(s.key()), h.slow.room
-	f.folding = h.folding(s, appendAll(nil, &batch{Batch: request.Batch{Events: f.copies}}))
+	f.begin(h, s, appendAll(nil, &batch{Batch: request.Batch{Events: f.copies}}))
 	for i := range f.events {
 		f.events[i].faulty = s.events[i].faulty
 	}

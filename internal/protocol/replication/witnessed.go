@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/prefetch"
 	"rove.example/rove/internal/model/cluster"
 )
 
@@ -34,6 +35,13 @@ func (w *Witnessed) Note(shard int, c Commit) {
 		w.commits = append(w.commits, make([]Commit, shard+1-len(w.commits))...)
 	}
 	w.commits[shard] = w.commits[shard].later(c)
+}
+
+// Prefetch is a hint that a shard's commit is about to be noted.
+func (w *Witnessed) Prefetch(shard int) {
+	if shard < len(w.commits) {
+		prefetch.Value(&w.commits[shard])
+	}
 }
 
 func (n *Node) witnessedIn(shard int) Commit {
