@@ -107,7 +107,10 @@ func (r *Replica) describeChange(e *Entry) {
 	if e.Was.standing == unknown {
 		e.Was = r.Latest(e.Key).Listed
 	}
-	if e.Op == Write && e.Was.standing != absent && new(readHeader(e.Header)).Listing() == e.Was {
-		e.Was = Listing{standing: unchanged}
+	if e.Op == Write && e.Was.standing != absent {
+		var h Header
+		if h.read(e.Header); h.Listing() == e.Was {
+			e.Was = Listing{standing: unchanged}
+		}
 	}
 }

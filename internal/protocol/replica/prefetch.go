@@ -85,6 +85,6 @@ func (r *Replica) Ready() bool {
 
 // PrefetchTail is a hint that a monitor is about to be read through the tail.
 func (r *Replica) PrefetchTail() {
-	prefetch.Slice(r.tail.entries)
+	prefetch.Slice(r.tail.tags)
 	prefetch.Next(r.tail.entries)
 }

@@ -12,10 +12,19 @@ import (
 func (r *Replica) Committed(key string) Record { return readRecord(r.disk.Get(r.monitors, key)) }
 
 // Latest returns a monitor as of the log's end. Its State is valid until any replica changes.
-func (r *Replica) Latest(key string) Record {
-	rec := readRecord(r.valueBefore(key, r.TailLen()))
-	rec.Listed = rec.Listing()
+func (r *Replica) Latest(key string) (rec Record) {
+	r.ReadLatest(key, HashKey(key), &rec)
 	return rec
+}
+
+// ReadLatest is Latest into an empty record.
+func (r *Replica) ReadLatest(key string, hash KeyHash, rec *Record) {
+	if value := r.valueBefore(key, hash, r.TailLen()); len(value) > 0 {
+		var header []byte
+		header, rec.State = splitValue(value)
+		rec.read(header)
+	}
+	rec.Listed = rec.Listing()
 }
 
 // Fetch is disk.Disk's, for a monitor.

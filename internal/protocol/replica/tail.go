@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"hash/maphash"
 	"slices"
 
@@ -58,6 +59,7 @@ func HashKey(key string) KeyHash { return KeyHash(maphash.String(hashSeed, key))
 // tail describes the first of the log's entries that are not applied. Only a member that reads through them fills it.
 type tail struct {
 	entries []tailEntry // from first on
+	tags    []byte      // a byte of each one's hash, so that a search reads few cache lines
 	first   int
 	bytes   int
 }
@@ -68,9 +70,24 @@ type tailEntry struct {
 	value []byte // the monitor's stored value after this entry, once that was asked for
 }
 
-func (t *tail) push(e *Entry, size int) {
-	t.entries = append(t.entries, tailEntry{key: HashKey(e.Key), size: size + e.Keep})
-	t.bytes += size + e.Keep
+func (t *tail) push(key KeyHash, size int) {
+	t.entries, t.tags, t.bytes = append(t.entries, tailEntry{}), append(t.tags, byte(key)), t.bytes+size
+	e := &t.entries[len(t.entries)-1]
+	e.key, e.size = key, size
+}
+
+// before returns the last position before another whose key has this hash, or -1.
+func (t *tail) before(position int, key KeyHash) int {
+	tags, found := t.tags[t.first:][:position], -1
+	for at := 0; ; at++ {
+		next := bytes.IndexByte(tags[at:], byte(key))
+		if next < 0 {
+			return found
+		}
+		if at += next; t.entries[t.first+at].key == key {
+			found = at
+		}
+	}
 }
 
 func (t *tail) pop(d *Disk) {
@@ -82,7 +99,7 @@ func (t *tail) pop(d *Disk) {
 	t.entries[t.first].value = nil
 	t.first++
 	if 2*t.first >= len(t.entries) {
-		t.entries, t.first = slices.Delete(t.entries, 0, t.first), 0
+		t.entries, t.tags, t.first = slices.Delete(t.entries, 0, t.first), slices.Delete(t.tags, 0, t.first), 0
 	}
 }
 
@@ -90,7 +107,8 @@ func (t *tail) pop(d *Disk) {
 func (r *Replica) unapplied() []tailEntry {
 	t := &r.tail
 	for position := len(t.entries) - t.first; position < r.TailLen(); position++ {
-		t.push(new(r.Entry(position)), len(r.encoded(position)))
+		e := r.Entry(position)
+		t.push(HashKey(e.Key), len(r.encoded(position))+e.Keep)
 	}
 	return t.entries[t.first:]
 }
@@ -103,7 +121,7 @@ func (r *Replica) Propose(e *Entry, deferrable bool) {
 	r.unapplied()
 	r.describeChange(e)
 	encoded := e.Append(r.disk.proposal[:0])
-	r.tail.push(e, len(encoded))
+	r.tail.push(HashKey(e.Key), len(encoded)+e.Keep)
 	r.Log.Propose(encoded, deferrable)
 	if e.Op == Write {
 		r.Log.NoteWork()
@@ -127,15 +145,7 @@ func (r *Replica) encoded(position int) []byte {
 }
 
 // InTail reports whether an entry of the tail has a key with this hash.
-func (r *Replica) InTail(key KeyHash) bool {
-	entries := r.unapplied()
-	for i := range entries {
-		if entries[i].key == key {
-			return true
-		}
-	}
-	return false
-}
+func (r *Replica) InTail(key KeyHash) bool { return r.tail.before(len(r.unapplied()), key) >= 0 }
 
 // Logged reports whether an entry of the tail, up to an index, writes a version of a key.
 func (r *Replica) Logged(key string, version, through uint64) bool {
@@ -172,13 +182,11 @@ func (r *Replica) AppendWhole(b []byte, index uint64) []byte {
 }
 
 // valueBefore returns a monitor's stored value as of the entries before a position.
-func (r *Replica) valueBefore(key string, position int) []byte {
-	if position > 0 {
-		hash, entries := HashKey(key), r.unapplied()
-		for i := position - 1; i >= 0; i-- {
-			if entries[i].key == hash && keyOf(r.encoded(i)) == key {
-				return r.valueAfter(i)
-			}
+func (r *Replica) valueBefore(key string, hash KeyHash, position int) []byte {
+	r.unapplied()
+	for i := r.tail.before(position, hash); i >= 0; i = r.tail.before(i, hash) {
+		if keyOf(r.encoded(i)) == key {
+			return r.valueAfter(i)
 		}
 	}
 	return r.disk.Get(r.monitors, key)
@@ -193,7 +201,7 @@ func (r *Replica) valueAfter(position int) []byte {
 	if e := r.Entry(position); e.Op == Write {
 		var old []byte
 		if e.Keep > 0 {
-			old = r.valueBefore(e.Key, position)
+			old = r.valueBefore(e.Key, t.key, position)
 		}
 		keep, rest := e.change(old)
 		t.value = append(append(slices.Grow(r.disk.buffer(), keep+len(rest)), old[:keep]...), rest...)

@@ -97,12 +97,8 @@ func (r *Replica) Tombstone(name string) Tombstone {
 	return readTombstone(r.disk.Get(r.tombstones(), codec.View(r.disk.fingerprint[:])))
 }
 
-// FetchOrTombstone is Fetch. For a key that has no monitor, it goes on to fetch the tombstone.
-func (r *Replica) FetchOrTombstone(name string) disk.Read {
-	read := r.Fetch(name)
-	if read != 0 || r.disk.Get(r.monitors, name) != nil {
-		return read
-	}
+// FetchTombstone is Fetch, for the tombstone of a key.
+func (r *Replica) FetchTombstone(name string) disk.Read {
 	r.disk.fingerprint = FingerprintOf(name)
 	return r.disk.Fetch(r.tombstones(), codec.View(r.disk.fingerprint[:]))
 }

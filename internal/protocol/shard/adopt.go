@@ -130,7 +130,7 @@ func (h *home) adoptState(s *peerproto.Stray, stray replica.Record) (ok bool) {
 	if s.Eras > 0 {
 		h.noteRebirth(s.Key)
 	}
-	h.write(&c, &rec, header)
+	h.write(&c, &rec, &header)
 	return true
 }
 
@@ -224,7 +224,7 @@ func (h *home) markStray(key string, rec *replica.Record) (ok bool) {
 	m.Mark(verdict.StateLost, strayMessage)
 	c.Verdicts, rec.Touched = env.AppendVerdicts(nil, m), h.env.Now
 	env.Describe(&c, m)
-	h.write(&c, rec, rec.Header)
+	h.write(&c, rec, new(rec.Header))
 	return true
 }
 

@@ -19,7 +19,7 @@ const maxStranded = 4096
 
 // dueEdition returns the one that a monitor has yet to take, or 0.
 func (h *home) dueEdition(key string, rec *replica.Record) uint64 {
-	if rec.Version == 0 || rec.Flags&peerproto.Expired != 0 {
+	if len(h.env.View.Amendments) == 0 || rec.Version == 0 || rec.Flags&peerproto.Expired != 0 {
 		return 0
 	}
 	entity, _ := cluster.SplitKey(key)
@@ -30,11 +30,8 @@ func (h *home) dueEdition(key string, rec *replica.Record) uint64 {
 }
 
 // compilesDueEdition reports whether a monitor has to wait for that.
-func (h *home) compilesDueEdition(key string) bool {
-	if entity, _ := cluster.SplitKey(key); h.env.View.AmendedIn(entity) == 0 {
-		return false
-	}
-	edition := h.dueEdition(key, new(h.replica.Latest(key)))
+func (h *home) compilesDueEdition(key string, rec *replica.Record) bool {
+	edition := h.dueEdition(key, rec)
 	return edition != 0 && h.env.Rules(edition) == nil && h.env.Compiling(edition)
 }
 
@@ -95,7 +92,7 @@ func (h *home) writeAmended(key string, rec *replica.Record, header replica.Head
 		return false
 	}
 	h.writePieces(&c)
-	h.write(&c, rec, header)
+	h.write(&c, rec, &header)
 	if t := h.waitQueue(key); t != nil {
 		h.inviteAgain(t, header.Rules)
 	}

@@ -3,10 +3,9 @@ package shard
 import (
 	"bytes"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 )
 
 // coldMessages are acquisitions and commits that wait while their monitors are read from the
@@ -16,12 +15,18 @@ type coldMessages struct {
 	bytes   int
 }
 
-// awaitsDisk reports whether a message for a home has been put aside. rest is what follows its route.
-func (s *Set) awaitsDisk(h *home, from cluster.NodeID, message []byte, rest codec.Reader) bool {
-	if kind := message[0]; kind != peerproto.KindAcquire && kind != peerproto.KindCommit {
+// readInMemory reads the monitor that a message is about. If that or its tombstone is on the disk, it puts the message aside and reports false.
+func (h *home) readInMemory(from cluster.NodeID, message []byte, m *monitorAt) bool {
+	m.hash = replica.HashKey(m.key)
+	if h.set.awaitsDisk(h.replica.Fetch(m.key), from, message) {
 		return false
 	}
-	read := h.replica.FetchOrTombstone(rest.View())
+	h.replica.ReadLatest(m.key, m.hash, &m.Record)
+	return m.Version != 0 || !h.set.awaitsDisk(h.replica.FetchTombstone(m.key), from, message)
+}
+
+// awaitsDisk reports whether a message has been put aside until a read ends.
+func (s *Set) awaitsDisk(read disk.Read, from cluster.NodeID, message []byte) bool {
 	if read == 0 || s.cold.bytes+len(message) > maxParked {
 		return false
 	}

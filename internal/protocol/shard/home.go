@@ -26,15 +26,18 @@ const (
 
 // home serves one shard, for as long as this node leads it in one ballot.
 type home struct {
+	// What every commit needs comes first, to share cache lines.
 	*seat
-	env        *env.Env
-	waiters    []waiter
-	waitQueues waitQueues
-	large      []largeHop
-	relogged   map[string]relogged
-	relogEnd   uint64 // the last index among those
+	env          *env.Env
+	waiters      []waiter
+	large        []largeHop
+	pieceCheck   *pieceCheck // from a state recovery until it has ended
+	serviceProbe serviceProbe
+	ballot       replication.Ballot
+	waitQueues   waitQueues
+	relogged     map[string]relogged
+	relogEnd     uint64 // the last index among those
 
-	ballot     replication.Ballot
 	applied    uint64        // at the last tick
 	progressAt time.Duration // when the log was last seen to be committed further, or wholly
 	usualTook  time.Duration // how long the last host took to answer the grant of a lease
@@ -47,12 +50,10 @@ type home struct {
 	sheddings  []shedding
 	shortening shortening
 	expiring   []expiry          // that take several portions
-	pieceCheck *pieceCheck       // from a state recovery until it has ended
 	stranded   map[string]uint64 // the edition that each of some monitors can't take
 
-	serviceProbe serviceProbe
-	offersEndAt  time.Duration // see awaitsOffers
-	suspicion    suspicion
+	offersEndAt time.Duration // see awaitsOffers
+	suspicion   suspicion
 }
 
 func (st *seat) openHome() {

@@ -53,7 +53,7 @@ func (h *home) refusePieces(host cluster.NodeID, ask *peerproto.AskPieces) {
 	if rec := h.replica.Latest(ask.Key); rec.Version == 0 { // only the commit that follows can show that an event has come late
 		h.grant(ask.Key, &rec, leaseRequest{host: host}, nil)
 	} else if rec.Version != ask.Version || h.giveUpState(ask.Key, &rec) {
-		h.acquire(host, &peerproto.Acquire{Key: ask.Key})
+		h.acquire(host, &peerproto.Acquire{Key: ask.Key}, &monitorAt{ask.Key, replica.HashKey(ask.Key), h.replica.Latest(ask.Key)})
 	}
 }
 

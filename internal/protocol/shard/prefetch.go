@@ -4,6 +4,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/prefetch"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/protocol/replication"
 )
 
@@ -42,6 +43,12 @@ func (s *Set) Prefetch(messages [][]byte) {
 	}
 	replication.PrefetchGroups(p.groups)
 	s.disk.Prefetch()
+	for i, st := range p.seats {
+		if h := st.home; h != nil && p.keys[i] != "" {
+			h.waitQueues.index.Prefetch(uint32(replica.HashKey(p.keys[i])))
+			prefetch.Next(h.waiters)
+		}
+	}
 	clear(p.keys)
 	p.seats, p.keys, p.groups = p.seats[:0], p.keys[:0], p.groups[:0]
 }

@@ -95,7 +95,7 @@ func (st *seat) rests(until time.Duration) bool {
 // logRests reports whether all members have all that they should, and no host or reader waits.
 func (h *home) logRests() bool {
 	if !h.env.Clock.Led || h.serviceProbe != (serviceProbe{}) || h.log.Trimmed() < h.replica.End() || h.applied < h.replica.End() ||
-		len(h.large)+len(h.relogged)+len(h.receivers)+len(h.waitQueues.byKey)+len(h.timeline.finders) > 0 {
+		len(h.large)+len(h.relogged)+len(h.receivers)+len(h.waitQueues.all)+len(h.timeline.finders) > 0 {
 		return false
 	}
 	for m := range h.log.Members() {

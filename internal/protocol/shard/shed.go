@@ -270,7 +270,7 @@ func (h *home) renew(x *shedding, due renewal) bool {
 		}
 	}
 	env.Describe(&c, m)
-	h.write(&c, &rec, rec.Header)
+	h.write(&c, &rec, new(rec.Header))
 	return true
 }
 

@@ -41,7 +41,7 @@ func (h *home) shortenDeadlines() {
 			}
 		})
 	default:
-		h.existing(x.found[0])
+		h.makeFit(x.found[0], new(h.replica.Latest(x.found[0])))
 		x.found = x.found[1:]
 		h.set.indexBudget -= replica.LookupCost
 	}

@@ -98,7 +98,7 @@ func soonestExpiry(t cluster.Timeouts) time.Duration {
 func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
 	timeouts, age := h.env.View.TimeoutsOfKey(key), h.env.Now-since
 	soonest := soonestExpiry(timeouts)
-	if age < soonest || h.replica.Latest(key).Version != 0 {
+	if age < soonest {
 		return false
 	}
 	if age > max(timeouts.RetainIdle, limits.HostGiveUp) {
@@ -128,7 +128,7 @@ func (h *home) reviveUnder(key string, rules uint64) (ok bool) {
 	m, c := &h.set.monitor, peerproto.Commit{Key: key, Version: h.env.NewVersion(), Flags: peerproto.Expired}
 	m.Mark(verdict.Expired, expiredMessage)
 	env.Describe(&c, m)
-	h.write(&c, &rec, rec.Header)
+	h.write(&c, &rec, new(rec.Header))
 	return true
 }
 

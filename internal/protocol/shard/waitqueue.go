@@ -24,7 +24,9 @@ type waitQueue struct {
 	key        string
 	hash       replica.KeyHash
 	contenders []*contender // in the order in which they began to wait
-	awake      bool         // see waitQueues
+	room       [2]*contender
+	place      uint32 // see waitQueues
+	awake      bool
 
 	holder *contender    // which has the lease, or nil if nobody waits
 	until  time.Duration // when the lease of a host that answers at once runs out

@@ -39,7 +39,7 @@ func TestIdleWaitQueuesSleepUntilTheirHostsAreForgotten(t *testing.T) {
 	}
 	leased.holder = nil
 	tickFor(3 * forgetAfter)
-	if q := h.waitQueues; len(q.byKey)+len(q.awake)+len(q.asleep) > 0 {
+	if q := h.waitQueues; len(q.all)+len(q.awake)+len(q.asleep) > 0 {
 		t.Errorf("%+v is left", q)
 	}
 }

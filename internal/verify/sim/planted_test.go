@@ -666,7 +666,7 @@ var bugs = []bug{
 	},
 	{
 		name: "hop-builds-on-a-lost-piece", file: "protocol/shard/settle.go",
-		old: "case h.mayLackPiece(&rec):", with: "case h.mayLackPiece(&rec) && !PLANTED:",
+		old: "case h.mayLackPiece(rec):", with: "case h.mayLackPiece(rec) && !PLANTED:",
 		tests: []string{"TestNoHopBuildsOnALostPiece"},
 	},
 	{
