@@ -57,6 +57,7 @@ func (m *Monitor) compact() {
 	m.compactLapses()
 	m.compactCause()
 	m.compactInstances()
+	m.compactTardy()
 	for _, v := range m.owed {
 		m.log = m.appendOwed(v)
 	}

@@ -323,6 +323,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeCause(r)
 	case tagDoubtStatus, tagDoubtCause, tagRaiser, tagRoot, tagRootsSettled, tagRoots, tagRuleDoubt, tagHold, tagFill, tagRelease:
 		settler{m}.decode(r, tag)
+	case tagTardy, tagTardyNext:
+		m.decodeTardy(r, tag)
 	case tagRecent:
 		m.decodeRecent(r)
 	default:

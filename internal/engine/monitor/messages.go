@@ -95,6 +95,9 @@ func (m *Monitor) emit(rule *rules.Rule, trigger event.ID, outcome verdict.Outco
 	v := &o.verdicts[len(o.verdicts)-1]
 	m.rules.Sign(v, rule)
 	o.bytes += verdictOverhead + len(v.Rule) + len(trigger.Source) + len(message) + len(v.Finding) + len(v.Labels) + len(v.Annotations) + len(v.Set)
+	if reason == verdict.Overdue {
+		m.noteTardy(v.Instance, gaveOverdue)
+	}
 }
 
 func clip(s string) string { return clipTo(s, maxQuoted) }

@@ -120,9 +120,9 @@ func (m *Monitor) candidatesFor(total *rules.Total, floor, limit int) iter.Seq[i
 	}
 }
 
-// countsFor reports whether such a fact counts for an instance. It is then the search's own pick.
+// countsFor reports whether such a fact counts for an instance, or at any time if that is none. It is then the search's own pick.
 func (m *Monitor) countsFor(rule *rules.Rule, i int, total *rules.Total, f int) bool {
-	if !m.happenedBefore(m.search.trigger.fact, f) || m.missed(rule, i, f) {
+	if !m.happenedBefore(m.search.trigger.fact, f) || i != none && m.missed(rule, i, f) {
 		return false
 	}
 	m.pickFact(&m.search.own, total.Term, f)

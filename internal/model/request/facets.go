@@ -54,6 +54,8 @@ type Filter struct {
 	Entity, Rule string
 	Outcomes     verdict.Outcomes
 	Shadow       bool // the verdicts of rules on trial too
+	// Open picks only those with no resolution, and Resolved only those with one. Neither goes with the outcome satisfied.
+	Open, Resolved bool
 
 	Set string
 	// Labels must all be among the verdict's labels, and Record among its recorded attributes.
@@ -88,8 +90,12 @@ func (f *Filter) Overlaps(oldest, newest int64) bool {
 // Matches reports whether the filter picks a verdict.
 func (f *Filter) Matches(v *verdict.Verdict) bool {
 	facets := FacetsOf(v)
-	return f.Admits(&facets) && f.Overlaps(v.UnixMilli, v.UnixMilli) && (f.Record == "" || hasMembers(v.Finding.Unpack().Record, f.Record))
+	return f.Admits(&facets) && f.Overlaps(v.UnixMilli, v.UnixMilli) && (f.Record == "" || hasMembers(v.Finding.Unpack().Record, f.Record)) &&
+		(!f.Open || v.Open()) && (!f.Resolved || v.Resolution != "")
 }
+
+// ReadsVerdicts reports whether facets and times are not enough to tell what the filter picks. It then picks no satisfied verdict.
+func (f *Filter) ReadsVerdicts() bool { return f.Record != "" || f.Open || f.Resolved }
 
 // hasMembers reports whether a JSON object, which may be "", has all that is wanted. A boolean counts as its text, and a number as any that has its value.
 func hasMembers(object string, wanted verdict.Labels) bool {
@@ -105,20 +111,32 @@ func hasMembers(object string, wanted verdict.Labels) bool {
 	return true
 }
 
+// These are in the byte of a filter's outcomes.
+const openBit, resolvedBit = 0x80, 0x40
+
 // Append encodes the filter.
 func (f *Filter) Append(b []byte) []byte {
 	for _, text := range [...]string{f.Entity, f.Rule, f.Set, f.Step, f.Link, f.Service, string(f.Labels), string(f.Record)} {
 		b = codec.Bytes(b, text)
 	}
-	b = codec.Uint(codec.Uint(codec.Bool(append(b, byte(f.Outcomes)), f.Shadow), f.Reasons), f.Causes)
+	outcomes := byte(f.Outcomes)
+	if f.Open {
+		outcomes |= openBit
+	}
+	if f.Resolved {
+		outcomes |= resolvedBit
+	}
+	b = codec.Uint(codec.Uint(codec.Bool(append(b, outcomes), f.Shadow), f.Reasons), f.Causes)
 	return codec.Uint(codec.Uint(b, f.Since), f.Until)
 }
 
 // ReadFilter reads what Append wrote. It does not alias the input.
 func ReadFilter(r *codec.Reader) Filter {
-	return Filter{
+	f := Filter{
 		Entity: r.Text(), Rule: r.Text(), Set: r.Text(), Step: r.Text(), Link: r.Text(), Service: r.Text(),
 		Labels: verdict.Labels(r.Text()), Record: verdict.Labels(r.Text()), Outcomes: verdict.Outcomes(r.Byte()), Shadow: r.Bool(),
 		Reasons: r.Uint(), Causes: r.Uint(), Since: int64(r.Uint()), Until: int64(r.Uint()),
 	}
+	f.Open, f.Resolved, f.Outcomes = f.Outcomes&openBit != 0, f.Outcomes&resolvedBit != 0, f.Outcomes&verdict.AllOutcomes
+	return f
 }

@@ -17,7 +17,7 @@ import (
 
 // FilterParameters are those that ParseFilter reads, and RepeatedParameters those of them that may be given several times.
 var (
-	FilterParameters   = []string{"cause", "entity", "label", "link", "outcome", "reason", "record", "rule", "service", "set", "shadow", "since", "step", "until"}
+	FilterParameters   = []string{"cause", "entity", "label", "link", "open", "outcome", "reason", "record", "resolved", "rule", "service", "set", "shadow", "since", "step", "until"}
 	RepeatedParameters = []string{"cause", "label", "outcome", "reason", "record"}
 )
 
@@ -28,15 +28,18 @@ const maxFilterBytes = 4 << 10
 func ParseFilter(query url.Values, now time.Time) (f Filter, err error) {
 	f = Filter{
 		Entity: query.Get("entity"), Rule: query.Get("rule"), Set: query.Get("set"),
-		Step: query.Get("step"), Link: query.Get("link"), Service: query.Get("service"),
+		Step: query.Get("step"), Link: query.Get("link"), Service: verdict.ServiceNamed(query.Get("service")),
 	}
 	p := parameters{Values: query}
 	f.Outcomes = cmp.Or(verdict.Outcomes(bitsIn(&p, "outcome", verdict.ParseOutcome)), verdict.AllOutcomes)
 	f.Reasons, f.Causes = bitsIn(&p, "reason", verdict.ParseReason), bitsIn(&p, "cause", verdict.ParseCause)
 	f.Labels, f.Record = p.pairs("label"), p.pairs("record")
 	f.Since, f.Until = p.time("since", now), p.time("until", now)
-	if f.Shadow, err = strconv.ParseBool(cmp.Or(query.Get("shadow"), "false")); err != nil {
-		return f, fmt.Errorf("shadow must be true or false, not %.40q", query.Get("shadow"))
+	f.Shadow, f.Open, f.Resolved = p.flag("shadow"), p.flag("open"), p.flag("resolved")
+	if f.Open || f.Resolved {
+		if f.Outcomes &^= 1 << verdict.Satisfied; f.Outcomes == 0 || f.Open == f.Resolved {
+			return f, errors.New("no verdict is two of open, resolved and satisfied")
+		}
 	}
 	if f.Until != 0 && f.Until <= f.Since {
 		p.fail("until", errors.New("it must be later than since"))
@@ -74,8 +77,10 @@ func (f *Filter) Parameters() url.Values {
 			query.Add(name, key+"="+pairs[key])
 		}
 	}
-	if f.Shadow {
-		query.Set("shadow", "true")
+	for name, set := range map[string]bool{"shadow": f.Shadow, "open": f.Open, "resolved": f.Resolved} {
+		if set {
+			query.Set(name, "true")
+		}
 	}
 	return query
 }
@@ -90,6 +95,14 @@ func (p *parameters) fail(name string, err error) {
 	if p.err == nil && err != nil {
 		p.err = fmt.Errorf("%s: %w", name, err)
 	}
+}
+
+func (p *parameters) flag(name string) bool {
+	set, err := strconv.ParseBool(cmp.Or(p.Get(name), "false"))
+	if err != nil && p.err == nil {
+		p.err = fmt.Errorf("%s must be true or false, not %.40q", name, p.Get(name))
+	}
+	return set
 }
 
 func splitList(list string) []string {

@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // Explanation answers GET /v1/monitors/{entity}/{key}/explanation.
@@ -93,12 +94,13 @@ type Finding struct {
 	Trigger    event.ID `json:"trigger,omitzero"`
 	Outcome    string   `json:"outcome"`
 	// VerdictID, Reason and Message are the verdict's.
-	VerdictID string  `json:"verdict_id,omitempty"`
-	Reason    string  `json:"reason,omitempty"`
-	Message   string  `json:"message,omitempty"`
-	Settled   bool    `json:"settled,omitempty"`
-	Causes    []Cause `json:"causes"`
-	Marks     []Mark  `json:"marks"`
+	VerdictID  string                   `json:"verdict_id,omitempty"`
+	Reason     string                   `json:"reason,omitempty"`
+	Message    string                   `json:"message,omitempty"`
+	Settled    bool                     `json:"settled,omitempty"`
+	Resolution verdict.PackedResolution `json:"resolution,omitempty"`
+	Causes     []Cause                  `json:"causes"`
+	Marks      []Mark                   `json:"marks"`
 }
 
 // CauseKind is the stable name of a cause.

@@ -12,8 +12,8 @@ const (
 	allFlags = 4<<iota - 4
 )
 
-// These are set in the byte of the reason: if a finding comes last, and for Settled.
-const withFinding, settled = 0x80, 0x40
+// These are set in the byte of the reason: for a finding and a resolution, which come last, and for Settled.
+const withFinding, settled, resolved = 0x80, 0x40, 0x20
 
 // AppendBinary appends v without its entity and key, which the container holds once.
 func AppendBinary(b []byte, v *Verdict) []byte {
@@ -40,6 +40,9 @@ func AppendBinary(b []byte, v *Verdict) []byte {
 	if v.Settled {
 		second |= settled
 	}
+	if v.Resolution != "" {
+		second |= resolved
+	}
 	b = append(b, first, second)
 	b = codec.Bytes(b, v.Rule)
 	b = codec.Bytes(b, v.Trigger.Source)
@@ -60,6 +63,9 @@ func AppendBinary(b []byte, v *Verdict) []byte {
 	if v.Finding != "" {
 		b = codec.Bytes(b, v.Finding)
 	}
+	if v.Resolution != "" {
+		b = codec.Bytes(b, v.Resolution)
+	}
 	return b
 }
 
@@ -74,7 +80,7 @@ func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 	}
 	second := r.Byte()
 	v.Settled = second&settled != 0
-	if v.Reason = Reason(second &^ (withFinding | settled)); int(v.Reason) >= NumReasons {
+	if v.Reason = Reason(second &^ (withFinding | settled | resolved)); int(v.Reason) >= NumReasons {
 		r.Fail()
 		v.Reason = Match
 	}
@@ -96,6 +102,9 @@ func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 	}
 	if second&withFinding != 0 {
 		v.Finding = PackedFinding(r.View())
+	}
+	if second&resolved != 0 {
+		v.Resolution = PackedResolution(r.View())
 	}
 	return v
 }

@@ -130,6 +130,18 @@ func ServiceOf(source string) string {
 	} else if id := requestID.FindStringIndex(source); id != nil {
 		source = cmp.Or(source[:id[0]], "unnamed")
 	}
+	return withoutNumber(source)
+}
+
+// ServiceNamed returns the service that a user means by its name, by that of an instance, or by a library's source.
+func ServiceNamed(text string) string {
+	if strings.Contains(text, "#") {
+		return ServiceOf(text)
+	}
+	return withoutNumber(text)
+}
+
+func withoutNumber(source string) string {
 	if name := strings.TrimRight(source, "0123456789-_."); name != "" {
 		if separator := strings.IndexAny(source[len(name):], "-_."); separator >= 0 {
 			source = source[:len(name)+separator]

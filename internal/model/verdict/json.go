@@ -83,6 +83,9 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 	if v.UnixMilli != 0 {
 		b = append(appendTime(append(b, `,"time":"`...), v.UnixMilli), '"')
 	}
+	if v.Resolution != "" {
+		b = v.Resolution.appendJSON(append(b, `,"resolution":`...))
+	}
 	return append(b, '}')
 }
 
@@ -112,6 +115,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 		Settled      bool
 		RulesVersion uint64 `json:"rules_version"`
 		Time         time.Time
+		Resolution   PackedResolution
 	}
 	if err := json.Unmarshal(data, &in); err != nil {
 		return err
@@ -122,7 +126,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 	*v = Verdict{
 		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger, Expiry: in.Expiry},
 		Outcome: *in.Outcome, Message: in.Message, Labels: LabelsOf(in.Labels), RulesVersion: in.RulesVersion,
-		Annotations: LabelsOf(in.Annotations), Set: in.Set, Shadow: in.Shadow, Settled: in.Settled,
+		Annotations: LabelsOf(in.Annotations), Set: in.Set, Shadow: in.Shadow, Settled: in.Settled, Resolution: in.Resolution,
 	}
 	v.Finding = in.Pack()
 	if !in.Time.IsZero() {

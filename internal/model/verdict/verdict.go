@@ -89,6 +89,8 @@ type Verdict struct {
 	// the verdict was committed. Only a cluster sets them, and it did not in format 1.
 	RulesVersion uint64
 	UnixMilli    int64
+	// Resolution is what has become of it since. Nothing else of a verdict ever changes.
+	Resolution PackedResolution
 
 	unknownReason string // the code, if Reason is Unknown
 }

@@ -27,16 +27,17 @@ type Calls struct {
 	// WentBack is told that shards have left the history with this number from disks that were put back, which nobody has declared.
 	WentBack func(history uint64)
 
-	env      *env.Env
-	lookups  []*lookup
-	barriers []*barrier
-	surveys  []*survey
-	feeds    []*Feed
-	flow     flow
-	lastFeed int // that got some of the flow
-	errands  errands
-	drops    drops
-	traffic  uint64 // the node's count of events and commits, at the last tick
+	env       *env.Env
+	lookups   []*lookup
+	barriers  []*barrier
+	surveys   []*survey
+	feeds     []*Feed
+	flow      flow
+	lastFeed  int // that got some of the flow
+	errands   errands
+	frontiers []*frontier
+	drops     drops
+	traffic   uint64 // the node's count of events and commits, at the last tick
 }
 
 // New returns a node's calls. No call may begin before the node has a view.
@@ -134,6 +135,7 @@ func (c *Calls) Tick() {
 		}
 	}
 	c.surveys = slices.DeleteFunc(c.surveys, c.tickSurvey)
+	c.tickFrontiers()
 	c.tickErrands()
 	c.tickDrops()
 	c.feeds = slices.DeleteFunc(c.feeds, func(f *Feed) bool { return f.closed })

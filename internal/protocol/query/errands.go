@@ -31,7 +31,9 @@ func (c *Calls) startErrand(e *errand) {
 	}
 	e.id = c.env.NewVersion()
 	c.errands.list, c.errands.byID[e.id] = append(c.errands.list, e), e
-	c.sendErrand(e)
+	if e.sendAt <= c.env.Now {
+		c.sendErrand(e)
+	}
 }
 
 func (c *Calls) sendErrand(e *errand) {

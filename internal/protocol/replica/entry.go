@@ -15,9 +15,10 @@ const (
 	Drops       // adds the dropfilter.Report in Data to its filter
 	EndDrops    // deletes the filter whose dropfilter.Name is in Data
 	Bury        // gives the Tombstone in Header to the instances whose fingerprints Data lists
-	ShedBatches // deletes the batches whose indexes Data lists
+	ShedBatches // deletes the batches whose indexes Data lists; Header may be a Relink
 	ShedRows    // deletes the rows that Data lists
 	Retract     // makes state_lost of the passes in the batches after the index in Data
+	Resolve     // stores the Resolutions in Data
 )
 
 const maxKeep = 1 << 30
@@ -58,7 +59,7 @@ func (e *Entry) Append(b []byte) []byte {
 }
 
 func (e *Entry) read(r *codec.Reader) {
-	e.Op = Op(r.Below(int(Retract) + 1))
+	e.Op = Op(r.Below(int(Resolve) + 1))
 	if e.Op == Barrier {
 		return
 	}

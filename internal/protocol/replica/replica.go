@@ -141,6 +141,9 @@ func (r *Replica) applyToTables(index uint64, encoded []byte, e *Entry, h *Heade
 		fallthrough
 	case ShedBatches:
 		r.deleteBatches(e.Data)
+		if e.Op == ShedBatches {
+			r.relink(e.Header)
+		}
 		r.editCatalog(e.Edits)
 	case ShedRows:
 		for key := range e.RowsShed() {
@@ -158,6 +161,8 @@ func (r *Replica) applyToTables(index uint64, encoded []byte, e *Entry, h *Heade
 		r.endDrops(e.Data)
 	case Retract:
 		r.retractPasses(new(codec.NewReader(e.Data)).Uint())
+	case Resolve:
+		r.resolve(e.Data)
 	case Barrier:
 	}
 	r.unsaved = true

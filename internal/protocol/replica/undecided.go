@@ -16,16 +16,21 @@ func Retracted(v verdict.Verdict) verdict.Verdict {
 	return v
 }
 
+// rewritten returns a copy of the batch with each verdict replaced.
+func (b Batch) rewritten(change func(verdict.Verdict) verdict.Verdict) Batch {
+	_, unstamped := peerproto.CutStamp(b.Verdicts)
+	verdicts := slices.Clone(b.Verdicts[:len(b.Verdicts)-len(unstamped)])
+	for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
+		verdicts = verdict.AppendBinary(verdicts, new(change(v)))
+	}
+	return Batch{b.Index, own(b.Key), b.Previous, verdicts}
+}
+
 // retractPasses applies a Retract entry.
 func (r *Replica) retractPasses(after uint64) {
 	var changed []Batch
 	for b := range r.Batches(after) {
-		_, unstamped := peerproto.CutStamp(b.Verdicts)
-		verdicts := slices.Clone(b.Verdicts[:len(b.Verdicts)-len(unstamped)])
-		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-			verdicts = verdict.AppendBinary(verdicts, new(Retracted(v)))
-		}
-		changed = append(changed, Batch{b.Index, own(b.Key), b.Previous, verdicts})
+		changed = append(changed, b.rewritten(Retracted))
 	}
 	for _, b := range changed {
 		r.storeBatch(b)

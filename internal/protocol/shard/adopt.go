@@ -57,7 +57,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	stray := replica.Record{Header: replica.Header{
 		Version: s.Version, Rules: s.Rules, RulesDigest: s.RulesDigest, Flags: s.Flags & peerproto.Ended, Touched: s.Touched,
 	}}
-	if h.replica.Latest(s.Key).Version == s.Version {
+	if h.adoptResolutions(s); h.replica.Latest(s.Key).Version == s.Version {
 		return true
 	}
 	if expired, ok := h.hasExpired(s.Key, stray, s.Deadline); expired || !ok {

@@ -16,6 +16,15 @@ func (h *home) serveErrand(from cluster.NodeID, kind peerproto.Kind, r *codec.Re
 		if report := dropfilter.ReadReport(r); r.Err() == nil {
 			h.takeDrops(a, report)
 		}
+	case peerproto.KindResolve:
+		var m peerproto.Resolve
+		if m.Read(r); r.Err() == nil {
+			h.resolve(a, &m)
+		}
+	case peerproto.KindFrontier:
+		if key := r.Text(); r.Err() == nil {
+			h.sendFrontier(a, key)
+		}
 	case peerproto.KindSeen:
 		if known, names := r.Uint(), codec.ReadList(r, (*codec.Reader).View); r.Err() == nil {
 			h.takeSeen(a, known, names)

@@ -58,6 +58,9 @@ func (h *home) expire(x *expiry, group *deletions) bool {
 	var judged []byte
 	bytes, more, expectsStrays := 0, false, h.expectsStrays()
 	for b := range h.replica.Chain(x.next) {
+		if h.outlastsRetention(&b) {
+			return true
+		}
 		x.listed, x.next = codec.Uint(x.listed, b.Index), b.Previous
 		x.newest.add(b)
 		batches = append(batches, b)

@@ -34,7 +34,7 @@ func (h *home) beginFinding(a asker, m *peerproto.Survey) {
 		return
 	}
 	f, r := &finder{asker: a, askedAt: h.env.Now}, reading{home: h, Filter: m.Filter}
-	if r.Record != "" {
+	if r.ReadsVerdicts() {
 		r.Outcomes &^= 1 << verdict.Satisfied
 	}
 	if m.Topic == peerproto.OfSummary {

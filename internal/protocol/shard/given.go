@@ -62,6 +62,7 @@ type given struct {
 	shard          int
 	ballot         replication.Ballot
 	newest, unread uint64
+	gone           uint64 // the last batch that was found shed where the reading had to go on
 }
 
 func (g *given) entries() int { return len(g.rules) + len(g.sources) + len(g.words) }
@@ -75,6 +76,9 @@ func (g *given) add(b *replica.Batch) {
 
 // read takes in older batches, and returns their cost, which passes most only by the last one's.
 func (g *given) read(r *replica.Replica, most int) (cost int) {
+	if g.unread != g.newest && g.unread != g.gone && g.unread != 0 && g.unread <= r.Applied() && len(r.Batch(g.unread).Verdicts) == 0 {
+		g.gone, g.unread = g.unread, g.newest // older ones may have outlasted it
+	}
 	for b := range r.Chain(g.unread) {
 		g.add(&b)
 		cost += batchBytes + len(b.Verdicts)

@@ -101,7 +101,8 @@ func (s *scene) rows(n *sim.Node) (rows []string) {
 	}
 	for b := range tables.Batches(0) {
 		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-			rows = append(rows, fmt.Sprintf("verdict %s %s %s", v.Key, v.Rule, v.Outcome)+when(v.Outcome == verdict.Inconclusive, " "+v.Reason.String()))
+			rows = append(rows, fmt.Sprintf("verdict %s %s %s", v.Key, v.Rule, v.Outcome)+when(v.Outcome == verdict.Inconclusive, " "+v.Reason.String())+
+				when(v.Resolution != "", ", "+v.Resolution.Unpack().As))
 		}
 	}
 	for _, tombstone := range tables.Tombstones(replica.Fingerprint{}) {

@@ -120,6 +120,7 @@ func (s *scene) play(script string) string {
 //
 //	wait 1s      lets time pass
 //	rules        stores the rules again, as a new version
+//	resolve      resolves all verdicts that are open
 //	dropped k    reports that a client has dropped an event of a key
 func (s *scene) do(words []string) {
 	switch words[0] {
@@ -127,6 +128,8 @@ func (s *scene) do(words []string) {
 		s.Run(s.duration(words[1]))
 	case "rules":
 		s.must(s.PutRules(fmt.Sprintf("%s# after version %d\n", scriptRules, len(s.View().Rules))))
+	case "resolve":
+		s.must(s.ResolveAll("done"))
 	case "dropped":
 		report := dropfilter.SplitReport(sim.Entity, dropfilter.Of(sim.Entity, words[1:]...))
 		s.leader.Do(func(c *core.Core) { c.Calls().ReportDrops(report, s.must) })

@@ -59,7 +59,7 @@ func (s *searching) step() *peerproto.Surveyed {
 		sure, _ := slices.BinarySearchFunc(s.found, unseen, compareListed)
 		switch {
 		case unseen.Time < s.floor, sure >= max(s.limit, 1),
-			s.limit == 0 && inRun && s.Record == "" && s.after.Precedes(unseen) && unseen.Time <= s.latest():
+			s.limit == 0 && inRun && !s.ReadsVerdicts() && s.after.Precedes(unseen) && unseen.Time <= s.latest():
 			return s.answer(sure, unseen.Time)
 		case inRun:
 			last := len(s.runs) - 1

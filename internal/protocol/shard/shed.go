@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -34,7 +35,9 @@ type shedding struct {
 	rebirth uint64
 
 	next   uint64    // the newest batch that has not been looked at
-	old    []stretch // the batches that follow the last one that must stay, newest first
+	above  uint64    // the one that was looked at last, or 0
+	old    []stretch // the batches that follow the last one within the retention, newest first, less those that outlast it
+	apart  bool      // the next old batch begins a stretch
 	cursor string    // among its pieces and rows, or empty at their end
 	// witnessing says that it gives the witness every row on its way.
 	witnessing bool
@@ -46,13 +49,14 @@ type shedding struct {
 // stretch is so many batches of a chain, from one on. One entry deletes them.
 type stretch struct {
 	newest         uint64
+	above          uint64 // the batch that leads to it, or 0 if that was the monitor
 	batches, bytes int
 }
 
 func (x *shedding) addOld(b *replica.Batch) {
-	if n := len(x.old); n == 0 || x.old[n-1].batches == batchesPerStep || x.old[n-1].bytes >= env.PortionBytes ||
+	if n := len(x.old); n == 0 || x.apart || x.old[n-1].batches == batchesPerStep || x.old[n-1].bytes >= env.PortionBytes ||
 		b.Index <= x.rebirth && x.rebirth < x.old[n-1].newest {
-		x.old = append(x.old, stretch{newest: b.Index})
+		x.old, x.apart = append(x.old, stretch{newest: b.Index, above: x.above}), false
 	}
 	last := &x.old[len(x.old)-1]
 	last.batches, last.bytes = last.batches+1, last.bytes+len(b.Verdicts)
@@ -164,9 +168,15 @@ func (h *home) findOldBatches(x *shedding) {
 			return
 		}
 		x.noteShown(&b)
-		if x.addOld(&b); !h.isStale(x, &b) {
-			x.old = x.old[:0] // a chain must have no gap
+		switch outlasts := h.outlastsRetention(&b); {
+		case !h.isStale(x, &b), outlasts && h.env.View.Format < cluster.SixthFormat: // which can't close a gap in a chain
+			x.old = x.old[:0]
+		case outlasts:
+			x.apart = true
+		default:
+			x.addOld(&b)
 		}
+		x.above = b.Index
 		h.set.sweepBudget -= replica.LookupCost
 		if read, bytes = read+1, bytes+len(b.Verdicts); (read == batchesPerStep || bytes >= env.PortionBytes) && b.Previous < b.Index {
 			x.next = b.Previous
@@ -196,6 +206,7 @@ func (h *home) shedBatches(x *shedding) {
 	expectsStrays := h.expectsStrays()
 	left := x.old[len(x.old)-1]
 	x.old = x.old[:len(x.old)-1]
+	var below uint64
 	for b := range h.replica.Chain(left.newest) {
 		newest.add(b)
 		gone.addApart(b)
@@ -211,10 +222,16 @@ func (h *home) shedBatches(x *shedding) {
 				due.rules = append(due.rules, own(v.Rule))
 			}
 		}
-		listed = codec.Uint(listed, b.Index)
+		listed, below = codec.Uint(listed, b.Index), b.Previous
 		h.set.sweepBudget -= replica.LookupCost
 		if left.batches--; left.batches == 0 {
 			break
+		}
+	}
+	e := replica.Entry{Op: replica.ShedBatches, Data: listed}
+	if len(h.replica.Batch(below).Verdicts) > 0 { // it outlasts the retention, so the chain must still lead there
+		if e.Header = replica.Relink(left.above, below); left.above == 0 {
+			return
 		}
 	}
 	if rec.Version == 0 || (due.mark || due.rules != nil) && !h.renew(x, due) {
@@ -227,7 +244,7 @@ func (h *home) shedBatches(x *shedding) {
 	}
 	h.buryJudged(x.key, &rec.Header, judged)
 	h.expiring = slices.DeleteFunc(h.expiring, func(e expiry) bool { return e.key == x.key }) // it may have listed these
-	h.proposeDeletion(x.key, &replica.Entry{Op: replica.ShedBatches, Data: listed}, newest, &gone)
+	h.proposeDeletion(x.key, &e, newest, &gone)
 }
 
 // renewal is a monitor's verdicts with no trigger that are about to go: perhaps its "*", which may be for a lost state or a drop filter, and those of some rules.

@@ -10,7 +10,7 @@ import (
 )
 
 // summing counts a shard's matches. A step takes whole hours, so whatever moves between the open sheet, the leaves and the
-// removals meanwhile is counted once. Only for a minute that the filter divides, or for its Record, are the verdicts themselves read.
+// removals meanwhile is counted once. Only for a minute that the filter divides, or if it ReadsVerdicts, are the verdicts themselves read.
 type summing struct {
 	reading
 	by      request.Grouping
@@ -103,7 +103,7 @@ func (s *summing) countHours(unstored []leaf) {
 // isWhole reports whether the filter picks all the verdicts of a time's minute whose facets it admits.
 func (s *summing) isWhole(at int64) bool {
 	start := at - at%request.Minute
-	return s.Record == "" && start >= s.Since && (s.Until == 0 || start+request.Minute <= s.Until)
+	return !s.ReadsVerdicts() && start >= s.Since && (s.Until == 0 || start+request.Minute <= s.Until)
 }
 
 func (s *summing) countLeaf(l *leaf) {

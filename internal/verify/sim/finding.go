@@ -14,7 +14,7 @@ import (
 // CheckFinding requires that searches and summaries agree with a full read of the verdicts.
 // It reports false if it can't tell, since those have changed meanwhile.
 func (w *World) CheckFinding() (checked bool) {
-	all, err := w.ReadAll()
+	all, err := w.ReadResolved()
 	if err != nil {
 		return false
 	}
@@ -26,7 +26,7 @@ func (w *World) CheckFinding() (checked bool) {
 			fault = fmt.Errorf("%w; the filter is %+v", err, f)
 		}
 	}
-	if again, err := w.ReadAll(); err != nil || !sameVerdicts(again, all) {
+	if again, err := w.ReadResolved(); err != nil || !sameVerdicts(again, all) {
 		return false
 	}
 	if fault != nil {
@@ -57,7 +57,13 @@ func filtersFor(sorted []verdict.Verdict) []request.Filter {
 	middle, like := all, request.KindOf(&sorted[len(sorted)/2]).Filter()
 	middle.Since, middle.Until = sorted[len(sorted)*7/8].UnixMilli, sorted[len(sorted)/8].UnixMilli
 	like.Until = middle.Until + 1
-	return []request.Filter{all, middle, like}
+	filters := []request.Filter{all, middle, like}
+	if slices.ContainsFunc(sorted, func(v verdict.Verdict) bool { return v.Resolution != "" }) {
+		open, resolved := all, all
+		open.Open, resolved.Resolved = true, true
+		filters = append(filters, open, resolved)
+	}
+	return filters
 }
 
 func (w *World) checkSearch(f request.Filter, want []verdict.Verdict) error {

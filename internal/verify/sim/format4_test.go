@@ -30,6 +30,7 @@ func storedInFormat4(t *testing.T, name string) *endlessKey {
 		t.Fatal(err)
 	}
 	k := &endlessKey{stage: &stage{World: New(endlessOptions(0)), t: t}}
+	*k.OpenExpires = true
 	k.cutPower()
 	for i, d := range disks {
 		k.Nodes[i].Disk = Image{checkpoint: d.Tables, wal: d.WAL}

@@ -107,7 +107,7 @@ func (l *ledger) enterVerdicts(machine *Node, name string, encoded []byte) {
 		return
 	}
 	for v := range peerproto.Verdicts(strings.Clone(name), bytes.Clone(encoded)) {
-		if l.verdicts[v] == nil {
+		if v = v.Bare(); l.verdicts[v] == nil {
 			l.verdicts[v] = &storedVerdict{since: l.world.Now}
 		}
 		stored := l.verdicts[v]

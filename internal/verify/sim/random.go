@@ -350,12 +350,16 @@ func (l *Workload) outliveRetention(mix Mix) error {
 	// Only a monitor that has ended may expire before RetainIdle, and the status "inconclusive" hides whether it has.
 	age := pick(w.Rand, w.Retain, w.RetainIdle)
 	var due []*key
+	open := map[string]bool{} // which keeps a key for as long as an idle one
+	for _, v := range l.final {
+		open[v.Key] = open[v.Key] || v.Open() && !v.Shadow
+	}
 	for _, k := range l.keys {
 		k.sheds = w.Cuts.Recent > 0 && len(k.acked) > w.Cuts.Recent
-		if age == w.RetainIdle || k.status != request.Live || k.sheds {
+		if age == w.RetainIdle || k.status != request.Live && !open[k.name] || k.sheds {
 			k.fate = mayExpire
 		}
-		if age == w.RetainIdle || k.status == request.Ended {
+		if age == w.RetainIdle || k.status == request.Ended && !open[k.name] {
 			due = append(due, k)
 		}
 	}

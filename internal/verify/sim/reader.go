@@ -16,7 +16,8 @@ import (
 
 // Reader is a subscriber. It resumes from its cursor whenever it is moved to another node.
 type Reader struct {
-	Verdicts []verdict.Verdict
+	// Verdicts are bare, and Resolved are the same with the resolutions that they had when they were read.
+	Verdicts, Resolved []verdict.Verdict
 	// OnVerdict, if set, sees each verdict as it arrives.
 	OnVerdict func(verdict.Verdict)
 	// Ended is why the last read ended: io.EOF after a complete one.
@@ -114,6 +115,7 @@ func (c *connection) Offer(shard int, through query.Place, items []byte) bool {
 	c.noteRepeats(items)
 	for _, v := range query.ReadItems(nil, items, c.wanted.Outcomes) {
 		c.node.Verdicts++
+		c.Resolved, v = append(c.Resolved, v), v.Bare()
 		if c.world.ledger != nil {
 			c.world.ledger.checkPublished(v)
 			c.world.ledger.checkReading(v, c.cursor.Histories[:through.History])
@@ -131,6 +133,7 @@ func (r *Reader) noteRepeats(items []byte) {
 	for in := codec.NewReader(items); in.Len() > 0; {
 		_, key, batch := peerproto.ReadItem(&in)
 		for v := range peerproto.Verdicts(key, batch) {
+			v = v.Bare()
 			if losses, had := r.lossesAt[v]; had {
 				r.repeats = append(r.repeats, repeat{v, r.losses > losses})
 			}
@@ -146,7 +149,12 @@ func (c *connection) End(err error) { c.Ended = err }
 func (*connection) Flush() {}
 
 // ReadAll returns all verdicts that are final now.
-func (w *World) ReadAll() ([]verdict.Verdict, error) {
+func (w *World) ReadAll() ([]verdict.Verdict, error) { return w.readAll().Verdicts, w.Err() }
+
+// ReadResolved returns them with their resolutions.
+func (w *World) ReadResolved() ([]verdict.Verdict, error) { return w.readAll().Resolved, w.Err() }
+
+func (w *World) readAll() *Reader {
 	r := w.NewReader(verdict.AllOutcomes, false)
 	complete := w.RunUntil(time.Minute, func() bool {
 		if n := w.AnyReady(); n != nil && !r.Connected() && !errors.Is(r.Ended, io.EOF) {
@@ -157,5 +165,5 @@ func (w *World) ReadAll() ([]verdict.Verdict, error) {
 	if !complete {
 		w.Failf("the verdicts could not be read: %v", r.Ended)
 	}
-	return r.Verdicts, w.Err()
+	return r
 }

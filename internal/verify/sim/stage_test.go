@@ -47,6 +47,7 @@ func threeStoringOfFive(t *testing.T) *stage {
 func stageOn(t *testing.T, w *World) *stage {
 	t.Helper()
 	s := &stage{World: w, t: t}
+	*w.OpenExpires = true // scripts use violations to see what has expired
 	t.Cleanup(func() {
 		if err := w.Err(); err != nil {
 			t.Error(err)

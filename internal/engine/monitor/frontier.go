@@ -1,0 +1,43 @@
+package monitor
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/model/event"
+)
+
+// fewSources is how many a frontier names even if some of them add nothing.
+const fewSources = 32
+
+// Frontier returns events, sorted by source, such that one which follows them has the past of one that follows all ready events.
+// It has event.Lost too if no source that is at hand follows some old fact. The result is the caller's to keep.
+func (m *Monitor) Frontier() (events []event.ID) {
+	h := &m.history
+	m.findNames()
+	newestFirst := slices.SortedStableFunc(slices.Values(h.sources), func(a, b source) int { return cmp.Compare(b.last, a.last) })
+	reached := make([]row, (len(h.facts)+bandSize-1)/bandSize)
+	for _, s := range newestFirst {
+		if s.ready == 0 || strings.HasPrefix(s.name, forebears) {
+			continue
+		}
+		needed := len(h.sources) <= fewSources || s.unsureFrom != 0 || h.steps[s.last].haze != 0 || h.blind
+		for band := range reached {
+			id := h.rowAt(h.column(band, nil), s.last)
+			needed = needed || !reached[band].covers(&h.rows[id])
+			reached[band].include(&h.rows[id])
+		}
+		if needed || len(events) == 0 {
+			events = append(events, event.ID{Source: strings.Clone(s.name), Seq: s.ready})
+		}
+	}
+	for f := range h.facts {
+		if !set(reached[f/bandSize][:]).has(f % bandSize) {
+			events = append(events, event.Lost)
+			break
+		}
+	}
+	slices.SortFunc(events, func(a, b event.ID) int { return cmp.Compare(a.Source, b.Source) })
+	return events
+}
