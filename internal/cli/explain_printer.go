@@ -166,6 +166,12 @@ func (p *explanationPrinter) printFinding(f *schema.Finding) {
 	if f.Message != "" {
 		p.line("  verdict  %s", f.Message)
 	}
+	if f.VerdictID != "" && f.Outcome != verdict.Satisfied.String() && p.Host != "" { // a file's can't be resolved
+		p.line("  id       %s", f.VerdictID)
+	}
+	if f.Resolution != "" {
+		p.line("  resolved %s", describeResolution(f.Resolution))
+	}
 	for _, cause := range f.Causes {
 		p.line("  why      %s", cause.Text)
 	}

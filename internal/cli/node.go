@@ -36,11 +36,12 @@ type NodeCmd struct {
 	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
 	Spool          string        `env:"ROVE_SPOOL" placeholder:"DIR" help:"One more directory whose rings it drains. With off it drains none."`
 
-	TokenFile      string `env:"ROVE_TOKEN_FILE" placeholder:"FILE" help:"Tokens that allow everything, one to a line, beside ROVE_TOKEN."`
-	EmitTokenFile  string `env:"ROVE_EMIT_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only send events, beside ROVE_EMIT_TOKEN."`
-	ReadTokenFile  string `env:"ROVE_READ_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read, beside ROVE_READ_TOKEN."`
-	SetTokenFile   string `env:"ROVE_SET_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read and change one rule set, as lines of NAME TOKEN."`
-	ClusterKeyFile string `env:"ROVE_CLUSTER_KEY_FILE" placeholder:"FILE" help:"Keys for the traffic between nodes, beside ROVE_CLUSTER_KEY."`
+	TokenFile        string `env:"ROVE_TOKEN_FILE" placeholder:"FILE" help:"Tokens that allow everything, one to a line, beside ROVE_TOKEN."`
+	EmitTokenFile    string `env:"ROVE_EMIT_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only send events, beside ROVE_EMIT_TOKEN."`
+	ReadTokenFile    string `env:"ROVE_READ_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read, beside ROVE_READ_TOKEN."`
+	ResolveTokenFile string `env:"ROVE_RESOLVE_TOKEN_FILE" placeholder:"FILE" help:"Tokens that read and resolve verdicts, beside ROVE_RESOLVE_TOKEN."`
+	SetTokenFile     string `env:"ROVE_SET_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read and change one rule set, as lines of NAME TOKEN."`
+	ClusterKeyFile   string `env:"ROVE_CLUSTER_KEY_FILE" placeholder:"FILE" help:"Keys for the traffic between nodes, beside ROVE_CLUSTER_KEY."`
 
 	TLSCert   string `name:"tls-cert" type:"path" placeholder:"FILE" help:"A PEM certificate chain, which turns on HTTPS."`
 	TLSKey    string `name:"tls-key" type:"path" placeholder:"FILE" help:"Its PEM private key."`
@@ -110,11 +111,12 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 
 func (c *NodeCmd) access() access.Config {
 	return access.Config{
-		Token:      access.Source{Value: os.Getenv("ROVE_TOKEN"), File: c.TokenFile},
-		EmitToken:  access.Source{Value: os.Getenv("ROVE_EMIT_TOKEN"), File: c.EmitTokenFile},
-		ReadToken:  access.Source{Value: os.Getenv("ROVE_READ_TOKEN"), File: c.ReadTokenFile},
-		SetToken:   access.Source{File: c.SetTokenFile},
-		ClusterKey: access.Source{Value: os.Getenv("ROVE_CLUSTER_KEY"), File: c.ClusterKeyFile},
-		TLSCert:    c.TLSCert, TLSKey: c.TLSKey, PlainHTTP: c.PlainHTTP,
+		Token:        access.Source{Value: os.Getenv("ROVE_TOKEN"), File: c.TokenFile},
+		EmitToken:    access.Source{Value: os.Getenv("ROVE_EMIT_TOKEN"), File: c.EmitTokenFile},
+		ReadToken:    access.Source{Value: os.Getenv("ROVE_READ_TOKEN"), File: c.ReadTokenFile},
+		ResolveToken: access.Source{Value: os.Getenv("ROVE_RESOLVE_TOKEN"), File: c.ResolveTokenFile},
+		SetToken:     access.Source{File: c.SetTokenFile},
+		ClusterKey:   access.Source{Value: os.Getenv("ROVE_CLUSTER_KEY"), File: c.ClusterKeyFile},
+		TLSCert:      c.TLSCert, TLSKey: c.TLSKey, PlainHTTP: c.PlainHTTP,
 	}
 }

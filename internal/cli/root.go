@@ -32,6 +32,8 @@ type root struct {
 	Verdicts  VerdictsCmd  `cmd:"" help:"Print a cluster's verdicts."`
 	Status    StatusCmd    `cmd:"" help:"Show a cluster, or one monitor."`
 	Explain   ExplainCmd   `cmd:"" help:"Say why a key got its verdicts, on a cluster or in a file."`
+	Resolve   ResolveCmd   `cmd:"" help:"Mark verdicts as dealt with."`
+	Token     TokenCmd     `cmd:"" help:"Print a token that follows all of a key's events, for its repair."`
 	Forward   ForwardCmd   `cmd:"" help:"Deliver verdicts to a webhook or to Alertmanager."`
 	Load      LoadCmd      `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
 	EndFilter EndFilterCmd `cmd:"" help:"End a filter of keys whose events were dropped."`

@@ -17,6 +17,7 @@ type VerdictPrinter struct {
 	w      io.Writer
 	line   []byte
 	headed bool
+	withID bool
 	dated  bool // the first verdict had a time, as those of a cluster do
 }
 
@@ -50,10 +51,11 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 	if !p.headed {
 		p.headed = true
 		p.dated = v.UnixMilli != 0
+		p.appendID("ID")
 		p.appendTime("TIME")
 		p.line = fmt.Appendf(p.line, verdictColumns, "OUTCOME", "RULE", "MONITOR", "TRIGGER", "WHY")
 	}
-	if v.UnixMilli == 0 {
+	if p.appendID(v.ID()); v.UnixMilli == 0 {
 		p.appendTime("-")
 	} else {
 		p.appendTime(time.UnixMilli(v.UnixMilli).Format(time.DateTime))
@@ -68,6 +70,9 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 	if v.Shadow {
 		why = "(shadow) " + why
 	}
+	if v.Resolution != "" {
+		why = "[" + describeResolution(v.Resolution) + "] " + why
+	}
 	if record := v.Finding.Unpack().Record; record != "" {
 		why += " " + record
 	}
@@ -75,6 +80,21 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 		why += " " + string(v.Labels)
 	}
 	p.line = fmt.Appendf(p.line, verdictColumns, v.Outcome, Text(v.Rule), Text(v.Entity+"/"+v.Key), Text(trigger), Text(why))
+}
+
+func describeResolution(p verdict.PackedResolution) string {
+	r := p.Unpack()
+	text := r.As + " at " + time.UnixMilli(r.UnixMilli).Format(time.DateTime)
+	if r.Note != "" {
+		text += ": " + r.Note
+	}
+	return text
+}
+
+func (p *VerdictPrinter) appendID(text string) {
+	if p.withID {
+		p.line = fmt.Appendf(p.line, "%-32s  ", text)
+	}
 }
 
 func (p *VerdictPrinter) appendTime(text string) {

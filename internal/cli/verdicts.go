@@ -111,6 +111,7 @@ func (c *VerdictsCmd) printStream(ctx context.Context, out *Output, client *apic
 	defer stream.Close()
 
 	printer := out.Verdicts(buffered)
+	printer.withID = filter.Open || filter.Resolved
 	for err == nil {
 		var v *verdict.Verdict
 		if v, err = stream.Next(); err == nil {
@@ -141,14 +142,14 @@ func printNewest(ctx context.Context, out *Output, client *apiclient.Client, fil
 		return err
 	}
 	if !first.More || len(first.Verdicts) == limit || first.ShardsMissing > 0 {
-		return printPages(out, limit, func(string, int) (schema.Found, error) { return first, nil })
+		return printPages(out, filter, limit, func(string, int) (schema.Found, error) { return first, nil })
 	}
 	kept, err := client.Keep(ctx, filter)
 	if err != nil {
 		return err
 	}
 	defer kept.Close()
-	if err := printPages(out, limit, search); err != nil {
+	if err := printPages(out, filter, limit, search); err != nil {
 		return err
 	}
 	if err := kept.Check(); err != nil {
@@ -157,8 +158,9 @@ func printNewest(ctx context.Context, out *Output, client *apiclient.Client, fil
 	return nil
 }
 
-func printPages(out *Output, limit int, search func(next string, left int) (schema.Found, error)) error {
+func printPages(out *Output, filter request.Filter, limit int, search func(next string, left int) (schema.Found, error)) error {
 	printer := out.Verdicts(out.Stdout)
+	printer.withID = filter.Open || filter.Resolved
 	for left, next := limit, ""; left > 0; {
 		page, err := search(next, left)
 		for i := 0; i < len(page.Verdicts) && err == nil; i++ {

@@ -19,7 +19,9 @@ const (
 	Administer
 	// OwnSet is the right to read and change the rule sets that Owns names.
 	OwnSet
-	All = Emit | Read | Administer
+	// Resolve comes with Read.
+	Resolve
+	All = Emit | Read | Administer | Resolve
 )
 
 // Tokens is the bearer tokens that are valid now. It is safe for concurrent use. A nil *Tokens allows everything to everyone.

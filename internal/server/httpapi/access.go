@@ -25,6 +25,10 @@ func rightsFor(r *http.Request) (access.Rights, string) {
 		return access.Emit, "emit"
 	case reads && path == clusterPath: // senders learn there for how long they may repeat an event
 		return access.Emit | access.Read | access.OwnSet, "emit or to read"
+	case reads && path == tokenPath: // a repair is a sender's job
+		return access.Emit | access.Read, "emit or to read"
+	case path == resolvePath:
+		return access.Resolve, "resolve or to administer"
 	case path == withdrawPath && !reads: // which checks whose rule it is
 		return access.Administer | access.OwnSet, "administer"
 	case strings.HasPrefix(path, backupPath):

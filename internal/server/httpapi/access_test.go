@@ -14,14 +14,16 @@ func TestEachTokenAllowsOnlyItsOwnCalls(t *testing.T) {
 	h := start(t)
 	h.server.options.Tokens.Set(access.Emit, []string{"emitter"})
 	h.server.options.Tokens.Set(access.Read, []string{"reader"})
+	h.server.options.Tokens.Set(access.Read|access.Resolve, []string{"resolver"})
 	paths := h.server.routes()
 	paths["/debug/pprof/heap"], paths["/v1/../debug/pprof/heap"] = methods{http.MethodGet: nil}, methods{http.MethodGet: nil}
 	for path, handlers := range paths {
 		for method := range handlers {
 			sends, open := path == "/v1/events" || path == "/v1/stream" || path == connectorCursorsPath || path == connectorsPath && method == http.MethodPost, path == "/readyz" || path == "/v1/cluster"
 			secret := handlers[method] == nil || strings.HasPrefix(path, backupPath)
+			reads := path == verdictsPath || path == holdPath || method == http.MethodGet && !sends && !secret
 			for token, want := range map[string]bool{
-				testToken: true, "emitter": sends || open, "reader": path == verdictsPath || path == holdPath || method == http.MethodGet && !sends && !secret,
+				testToken: true, "emitter": sends || open || path == tokenPath, "reader": reads, "resolver": reads || path == resolvePath,
 			} {
 				req := h.request(method, path, nil)
 				req.Header.Set("Authorization", "Bearer "+token)

@@ -57,6 +57,11 @@ type Backend interface {
 	// Summary counts the same verdicts by group. One by minute has buckets of so many minutes.
 	Summary(ctx context.Context, filter request.Filter, by request.Grouping, minutes int) (request.Summary, error)
 
+	// Resolve stores a resolution beside verdicts, and counts them. It takes as long as finding them does, and may return a *request.Unresolvable.
+	Resolve(ctx context.Context, asked request.Resolve) (int, error)
+	// Frontier names events that follow all which anybody had of a key when it was called. It may return a request.NoToken.
+	Frontier(ctx context.Context, entity, key string) ([]event.ID, error)
+
 	// LastChange names the last change of the rules that was made before the call, or a later one.
 	// PutRules and Withdraw return request.ErrOvertaken unless theirs directly follows the one that they are given.
 	LastChange(ctx context.Context) (request.ChangeID, error)

@@ -202,6 +202,21 @@ func (f *fake) AddDropFilter(_ context.Context, r dropfilter.Report) error {
 	return nil
 }
 
+func (f *fake) Resolve(_ context.Context, asked request.Resolve) (int, error) {
+	if asked.IDs[0] == [16]byte{} {
+		return 0, &request.Unresolvable{IDs: asked.IDs}
+	}
+	return len(asked.IDs), nil
+}
+
+// Frontier fails with the cause that the key spells, if the entity is "none".
+func (f *fake) Frontier(_ context.Context, entity, key string) ([]event.ID, error) {
+	if entity == "none" {
+		return nil, request.NoToken(key)
+	}
+	return []event.ID{{Source: "a", Seq: 2}, {Source: "b", Seq: 1}}, nil
+}
+
 func (f *fake) DropFilters(_ context.Context, end string) (s request.Survey, _ error) {
 	f.locked(func() {
 		f.filters = slices.DeleteFunc(f.filters, func(r dropfilter.Report) bool { return r.ID() == end })

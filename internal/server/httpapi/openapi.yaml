@@ -86,6 +86,8 @@ paths:
         - {$ref: "#/components/parameters/Step"}
         - {$ref: "#/components/parameters/Link"}
         - {$ref: "#/components/parameters/Service"}
+        - {$ref: "#/components/parameters/Open"}
+        - {$ref: "#/components/parameters/Resolved"}
         - {$ref: "#/components/parameters/Shadow"}
         - {name: part, in: query, description: "`I/N`: only the keys in the I-th of N shares, counting from 1.", schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}}
         - {name: after, in: query, description: "A cursor from any node, for the same filters, or `now` to skip all verdicts so far.", schema: {type: string}}
@@ -177,6 +179,8 @@ paths:
         - {$ref: "#/components/parameters/Step"}
         - {$ref: "#/components/parameters/Link"}
         - {$ref: "#/components/parameters/Service"}
+        - {$ref: "#/components/parameters/Open"}
+        - {$ref: "#/components/parameters/Resolved"}
         - {$ref: "#/components/parameters/Shadow"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: page, in: query, description: The `next` of the page before., schema: {type: string}}
@@ -188,6 +192,63 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/TryAgain"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/verdicts/resolve:
+    post:
+      operationId: resolveVerdicts
+      summary: Store a resolution beside verdicts
+      description: With a 404 no verdict has got it. After a 503 some may have, and repeating the call is harmless.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids, as]
+              properties:
+                ids: {type: array, minItems: 1, maxItems: 100000, items: {type: string}}
+                as: {type: string, enum: [fixed, accepted, false-alarm]}
+                note: {type: string, description: At most 500 bytes.}
+                entity: {type: string}
+                key: {type: string, description: "With entity, the monitor that has all the ids. The call then reads only its shard."}
+      responses:
+        "200":
+          description: The resolution is as durable as a verdict.
+          content: {application/json: {schema: {type: object, required: [resolved], properties: {resolved: {type: integer}}}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412":
+          description: The cluster's upgrade is not finalized.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "429": {$ref: "#/components/responses/TryAgain"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/token:
+    get:
+      operationId: getToken
+      summary: Get a token that follows all of a key's events, for its repair
+      parameters:
+        - {name: entity, in: query, required: true, schema: {type: string}}
+        - {name: key, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Every node and sender has been heard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, after]
+                properties:
+                  token: {type: string, description: For a client library.}
+                  after: {type: object, additionalProperties: {type: integer}, description: The same for an event that is posted.}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412":
+          description: The key is pending, a sender has just been given up, or the cluster's upgrade is not finalized.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/verdicts/summary:
     get:
@@ -207,6 +268,8 @@ paths:
         - {$ref: "#/components/parameters/Step"}
         - {$ref: "#/components/parameters/Link"}
         - {$ref: "#/components/parameters/Service"}
+        - {$ref: "#/components/parameters/Open"}
+        - {$ref: "#/components/parameters/Resolved"}
         - {$ref: "#/components/parameters/Shadow"}
         - {name: group_by, in: query, explode: false, schema: {type: array, items: {type: string, enum: [rule, reason, cause, link, minute]}}}
         - {name: minutes, in: query, description: How many are in a group by minute., schema: {type: integer, minimum: 1, maximum: 44640, default: 1}}
@@ -689,6 +752,8 @@ components:
     Key: {name: key, in: path, required: true, description: "Any text, percent-encoded.", schema: {type: string}}
     Set: {name: set, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.-]{0,62}$"}}
     Shadow: {name: shadow, in: query, description: Include the verdicts of shadow rules., schema: {type: boolean, default: false}}
+    Open: {name: open, in: query, description: Only those that are neither satisfied nor resolved., schema: {type: boolean, default: false}}
+    Resolved: {name: resolved, in: query, description: Only those that are resolved., schema: {type: boolean, default: false}}
     Since: {name: since, in: query, description: "The earliest `time`: RFC 3339, or an age such as 90m or 2d.", schema: {type: string}}
     Until: {name: until, in: query, description: The first time that is left out., schema: {type: string}}
     OfEntity: {name: entity, in: query, schema: {type: string}}
@@ -840,6 +905,15 @@ components:
         settled: {type: boolean, description: It waited for a doubt to settle.}
         rules_version: {type: integer, description: The latest version that the monitor had taken. Verdicts stored in format 1 have none.}
         time: {type: string, format: date-time, description: "When it was committed, by one node's clock, for display. Verdicts stored in format 1 have none."}
+        resolution: {$ref: "#/components/schemas/Resolution"}
+    Resolution:
+      type: object
+      description: What has become of a verdict. It is no part of the verdict, and may come or change later.
+      required: [as, time]
+      properties:
+        as: {type: string, enum: [fixed, accepted, false-alarm, late]}
+        note: {type: string}
+        time: {type: string, format: date-time}
     Found:
       type: object
       required: [verdicts, more, shards_missing]
@@ -982,6 +1056,7 @@ components:
         trigger: {$ref: "#/components/schemas/EventID"}
         outcome: {type: string, enum: [violated, inconclusive, pending, satisfied]}
         verdict_id: {type: string}
+        resolution: {$ref: "#/components/schemas/Resolution"}
         reason: {type: string}
         settled: {type: boolean}
         message: {type: string}

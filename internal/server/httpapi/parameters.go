@@ -19,6 +19,7 @@ var parameters = map[string][]string{
 	summaryPath:            withFilter("group_by", "limit", "minutes"),
 	newestPath:             {"entity", "limit", "outcome", "rule", "shadow"},
 	"/v1/drop-filters/end": {"id"},
+	tokenPath:              {"entity", "key"},
 	removePath:             {"node"},
 	withdrawPath:           {"entity", "rule"},
 }

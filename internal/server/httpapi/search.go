@@ -112,6 +112,12 @@ func (s *Server) getSummary(r *http.Request, filter request.Filter) (any, error)
 // The present retention does not tell what has gone under an earlier one, and the horizon of the shards does.
 func (s *Server) wholeSince(filter *request.Filter, horizon int64) time.Time {
 	view := s.backend.Standing().View
+	if filter.Open {
+		if since := time.Now().Add(-view.TimeoutsOf(filter.Entity).RetainIdle); filter.Since < since.UnixMilli() && horizon > 0 {
+			return since.Truncate(time.Minute).UTC()
+		}
+		return time.Time{}
+	}
 	kept := view.ShortestRetention()
 	if t := view.TimeoutsOf(filter.Entity); filter.Entity != "" {
 		kept = min(t.Retain, t.RetainIdle)

@@ -167,6 +167,8 @@ func (s *Server) routes() map[string]methods {
 		newestPath:                    {get: s.asFinding(s.getNewest)},
 		searchPath:                    {get: s.asFinding(s.getSearch)},
 		summaryPath:                   {get: s.asFinding(s.getSummary)},
+		resolvePath:                   {post: s.asChange(s.postResolve)},
+		tokenPath:                     {get: s.asJSON(s.getToken)},
 		monitorsPath:                  {get: s.asJSON(s.getMonitor)},
 		rulesPath:                     {get: s.getRuleSet, put: s.asChange(s.putRuleSet)},
 		ruleSetsPath:                  {get: s.asJSON(s.getRuleSets)},

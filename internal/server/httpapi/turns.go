@@ -18,14 +18,14 @@ type turns struct {
 
 // dearCalls has the turns of each such kind.
 type dearCalls struct {
-	explanations, traces, traceSearches, longLookups, listings turns
+	explanations, traces, traceSearches, longLookups, listings, resolves turns
 }
 
 func newDearCalls() dearCalls {
 	of := func(most int, what string) turns { return turns{what, make(chan struct{}, most)} }
 	return dearCalls{
 		explanations: of(2, "explanations"), traces: of(4, "calls for raw events"), traceSearches: of(2, "searches of its trace log"),
-		longLookups: of(4, "lookups of keys with many verdicts"), listings: of(64, "listings of verdicts"),
+		longLookups: of(4, "lookups of keys with many verdicts"), listings: of(64, "listings of verdicts"), resolves: of(8, "calls to resolve verdicts"),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
@@ -17,6 +18,8 @@ import (
 const (
 	alertsPath = "/api/v2/alerts"
 	alertBatch = 64
+
+	idLabel, timeAnnotation, resolvedAnnotation = "verdict_id", "verdict_time", "verdict_resolved"
 )
 
 type alertmanager struct {
@@ -24,6 +27,8 @@ type alertmanager struct {
 	alertFor time.Duration
 	page     string
 	firing   firingAlerts
+	// reminding keeps a reminder from overtaking the end of its alert.
+	reminding sync.Mutex
 }
 
 // NewAlertmanager raises one alert for each verdict, firing for alertFor. Its
@@ -60,7 +65,7 @@ func (a *alertmanager) alertOf(v *verdict.Verdict, start, end time.Time) alert {
 	labels := map[string]string{"severity": kind.severity}
 	maps.Copy(labels, v.Labels.Map())
 	maps.Copy(labels, map[string]string{
-		"alertname": kind.name, "verdict_id": v.ID(), "entity": v.Entity, "key": v.Key, "rule": v.Rule, "reason": v.ReasonCode(),
+		"alertname": kind.name, idLabel: v.ID(), "entity": v.Entity, "key": v.Key, "rule": v.Rule, "reason": v.ReasonCode(),
 	})
 	annotations := map[string]string{
 		"summary":     fmt.Sprintf("%s %s: rule %s is %s", v.Entity, v.Key, v.Rule, v.Outcome),
@@ -70,6 +75,8 @@ func (a *alertmanager) alertOf(v *verdict.Verdict, start, end time.Time) alert {
 	if maps.Copy(annotations, v.Annotations.Map()); annotations["description"] != v.Message {
 		annotations["message"] = v.Message
 	}
+	annotations[timeAnnotation] = time.UnixMilli(v.UnixMilli).UTC().Format(time.RFC3339)
+	delete(annotations, resolvedAnnotation)
 	return alert{Labels: labels, Annotations: annotations, GeneratorURL: annotations["explanation"], StartsAt: start, EndsAt: end}
 }
 
@@ -81,9 +88,14 @@ func (a *alertmanager) explanationOf(v *verdict.Verdict) string {
 func (a *alertmanager) Deliver(ctx context.Context, verdicts []verdict.Verdict) error {
 	now := time.Now()
 	end := now.Add(a.alertFor)
-	alerts := make([]alert, len(verdicts))
+	var alerts []alert
 	for i := range verdicts {
-		alerts[i] = a.alertOf(&verdicts[i], now, end)
+		if v := &verdicts[i]; v.Resolution == "" {
+			alerts = append(alerts, a.alertOf(v, now, end))
+		}
+	}
+	if len(alerts) == 0 {
+		return nil
 	}
 	return a.raise(ctx, alerts...)
 }
@@ -96,7 +108,8 @@ func (a *alertmanager) raise(ctx context.Context, alerts ...alert) error {
 		if err != nil {
 			return err
 		}
-		texts[i] = raised{text, alerts[i].EndsAt}
+		given, _ := time.Parse(time.RFC3339, alerts[i].Annotations[timeAnnotation]) // a notice has none
+		texts[i] = raised{RawMessage: text, endsAt: alerts[i].EndsAt, id: alerts[i].Labels[idLabel], given: given}
 	}
 	if err := a.send(ctx, texts); err != nil {
 		return err
@@ -104,11 +117,17 @@ func (a *alertmanager) raise(ctx context.Context, alerts ...alert) error {
 	return a.firing.add(texts)
 }
 
-func (a *alertmanager) KeepIn(path string) error { return a.firing.load(path) }
+func (a *alertmanager) KeepIn(path string) error { return a.firing.load(path, a.alertFor) }
 
 // Remind sends the alerts that are still firing again. Alertmanager keeps them only in memory, and expects this of its clients.
 func (a *alertmanager) Remind(ctx context.Context) error {
-	for batch := range slices.Chunk(a.firing.list(), alertBatch) {
+	a.reminding.Lock()
+	defer a.reminding.Unlock()
+	return a.sendAll(ctx, a.firing.list())
+}
+
+func (a *alertmanager) sendAll(ctx context.Context, alerts []raised) error {
+	for batch := range slices.Chunk(alerts, alertBatch) {
 		if err := a.send(ctx, batch); err != nil {
 			return err
 		}

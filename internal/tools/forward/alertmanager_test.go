@@ -6,44 +6,16 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/verify/localtest"
 )
-
-// startAlertmanager runs the real program on loopback, with no cluster and no notifications, and returns its URL.
-func startAlertmanager(t *testing.T) string {
-	binary, err := exec.LookPath("prometheus-alertmanager")
-	if err != nil {
-		if binary, err = exec.LookPath("alertmanager"); err != nil {
-			t.Skip("this test needs Alertmanager on PATH: on Debian, install prometheus-alertmanager")
-		}
-	}
-	dir := t.TempDir()
-	config := filepath.Join(dir, "config.yml")
-	must(t, os.WriteFile(config, []byte("route: {receiver: none}\nreceivers: [{name: none}]\n"), 0o600))
-	log, err := os.Create(filepath.Join(dir, "log"))
-	must(t, err)
-	defer log.Close()
-	cmd := exec.CommandContext(t.Context(), binary,
-		"--config.file="+config, "--storage.path="+dir, "--web.listen-address=127.0.0.1:0", "--cluster.listen-address=")
-	cmd.Stderr = log
-	must(t, cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() }) // the test's context kills it
-
-	var match [][]byte
-	listening := regexp.MustCompile(`"Listening on" address=(127\.0\.0\.1:\d+)`)
-	eventually(t, "Alertmanager listens", func() bool {
-		text, _ := os.ReadFile(log.Name())
-		match = listening.FindSubmatch(text)
-		return match != nil
-	})
-	return "http://" + string(match[1])
-}
 
 func activeAlerts(t *testing.T, url string) (alerts []alert) {
 	resp, err := http.Get(url + alertsPath + "?active=true")
@@ -54,7 +26,7 @@ func activeAlerts(t *testing.T, url string) (alerts []alert) {
 }
 
 func TestRestartedAlertmanagerGetsTheFiringAlertsAgain(t *testing.T) {
-	first, second := startAlertmanager(t), startAlertmanager(t)
+	first, second := localtest.StartAlertmanager(t), localtest.StartAlertmanager(t)
 	var restarted atomic.Bool
 	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		r.Out.URL.Scheme, r.Out.URL.Host = "http", strings.TrimPrefix(map[bool]string{false: first, true: second}[restarted.Load()], "http://")
@@ -82,7 +54,7 @@ func TestRestartedAlertmanagerGetsTheFiringAlertsAgain(t *testing.T) {
 
 func TestAlertsOutlastARestartOfBothPrograms(t *testing.T) {
 	const count = 150
-	first, second := startAlertmanager(t), startAlertmanager(t)
+	first, second := localtest.StartAlertmanager(t), localtest.StartAlertmanager(t)
 	receiver, err := NewAlertmanager(first, "", "https://rove.example/", time.Hour)
 	must(t, err)
 	c := configFor(t, count, receiver)
@@ -95,11 +67,43 @@ func TestAlertsOutlastARestartOfBothPrograms(t *testing.T) {
 	runUntil(t, c, "the second process has every alert and the notice", func() bool { return len(activeAlerts(t, second)) == count+1 })
 }
 
+func TestAResolvedAlertEndsThoughAlertmanagerMissesThatAndTheClusterIsThenAway(t *testing.T) {
+	url, path := localtest.StartAlertmanager(t), filepath.Join(t.TempDir(), "firing")
+	start := func(url string) *alertmanager {
+		receiver, err := NewAlertmanager(url, "", "https://rove.example/", time.Hour)
+		must(t, err)
+		must(t, receiver.(forgetful).KeepIn(path))
+		return receiver.(*alertmanager)
+	}
+	open, fixed := *violation(0), *violation(1)
+	must(t, start(url).Deliver(t.Context(), []verdict.Verdict{open, fixed}))
+	fixed.Resolution = (&verdict.Resolution{As: "fixed", Note: "INC-42"}).Pack()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == alertsPath {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = w.Write([]byte(`{"verdicts":[` + string(verdict.AppendJSON(nil, &fixed)) + `]}`))
+	}))
+	defer node.Close()
+	cluster, err := apiclient.New(apiclient.Config{URLs: []string{node.URL}})
+	must(t, err)
+	if err := start(node.URL).EndResolved(t.Context(), cluster); err == nil || len(activeAlerts(t, url)) != 2 {
+		t.Fatalf("Alertmanager was away, and yet: %v", err)
+	}
+
+	again := start(url)
+	must(t, again.Remind(t.Context()))
+	must(t, again.Deliver(t.Context(), []verdict.Verdict{fixed}))
+	if alerts := activeAlerts(t, url); len(alerts) != 1 || alerts[0].Labels[idLabel] != open.ID() {
+		t.Errorf("these fire: %+v", alerts)
+	}
+}
+
 func TestEndedAlertsLeaveTheFile(t *testing.T) {
 	var f firingAlerts
-	must(t, f.load(filepath.Join(t.TempDir(), "firing")))
-	ended := raised{[]byte(`{"labels":{"ended":"1"}}`), time.Now().Add(-time.Second)}
-	must(t, f.add([]raised{ended, {[]byte("{}"), time.Now().Add(time.Hour)}}))
+	must(t, f.load(filepath.Join(t.TempDir(), "firing"), time.Hour))
+	ended := raised{RawMessage: []byte(`{"labels":{"ended":"1"}}`), endsAt: time.Now().Add(-time.Second)}
+	must(t, f.add([]raised{ended, {RawMessage: []byte("{}"), endsAt: time.Now().Add(time.Hour)}}))
 	text, err := os.ReadFile(f.path)
 	if err != nil || string(text) != "\n{}" {
 		t.Errorf("the file has %q: %v", text, err)
@@ -108,9 +112,9 @@ func TestEndedAlertsLeaveTheFile(t *testing.T) {
 
 func TestRemindersLeaveOutEndedAlertsAndAreBounded(t *testing.T) {
 	half, soon := make([]byte, maxFiringBytes/2), time.Now().Add(time.Hour)
-	for _, first := range []raised{{nil, time.Now().Add(-time.Second)}, {[]byte("1"), soon}} {
+	for _, first := range []raised{{endsAt: time.Now().Add(-time.Second)}, {RawMessage: []byte("1"), endsAt: soon}} {
 		var f firingAlerts
-		f.keep(first, raised{half, soon}, raised{half, soon})
+		f.keep(first, raised{RawMessage: half, endsAt: soon}, raised{RawMessage: half, endsAt: soon})
 		if len(f.alerts) != 2 || f.bytes != maxFiringBytes {
 			t.Errorf("%d alerts are kept, in %d bytes", len(f.alerts), f.bytes)
 		}
@@ -118,7 +122,7 @@ func TestRemindersLeaveOutEndedAlertsAndAreBounded(t *testing.T) {
 }
 
 func TestAlertmanagerShowsEachVerdictOnce(t *testing.T) {
-	url := startAlertmanager(t)
+	url := localtest.StartAlertmanager(t)
 	receiver, err := NewAlertmanager(url, "", "https://rove.example/", time.Hour)
 	must(t, err)
 	const count = 150

@@ -20,6 +20,21 @@ const maxFiringBytes = 32 << 20
 type raised struct {
 	json.RawMessage
 	endsAt time.Time
+	// id and given are its verdict's, if it has one. An alert that has ended is kept until endsAt too, since Alertmanager may have missed that.
+	id    string
+	given time.Time
+	ended bool
+}
+
+// raisedOf reads an alert's JSON.
+func raisedOf(text []byte, alertFor time.Duration) (raised, error) {
+	var a alert
+	err := json.Unmarshal(text, &a)
+	r := raised{RawMessage: text, endsAt: a.EndsAt, id: a.Labels[idLabel], ended: a.Annotations[resolvedAnnotation] != ""}
+	if r.given, _ = time.Parse(time.RFC3339, a.Annotations[timeAnnotation]); r.ended {
+		r.endsAt = a.StartsAt.Add(alertFor)
+	}
+	return r, err
 }
 
 // firingAlerts are those that Alertmanager should still hold. Their file has one on each line, and outlasts both programs.
@@ -32,7 +47,7 @@ type firingAlerts struct {
 }
 
 // load takes up the alerts of an earlier run.
-func (f *firingAlerts) load(path string) error {
+func (f *firingAlerts) load(path string, alertFor time.Duration) error {
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -41,9 +56,8 @@ func (f *firingAlerts) load(path string) error {
 	defer f.mu.Unlock()
 	f.path, f.alerts, f.bytes = path, nil, 0
 	for line := range bytes.Lines(text) {
-		var a alert
-		if json.Unmarshal(line, &a) == nil { // a write that was cut short left the cursor before its verdicts
-			f.keep(raised{bytes.TrimSpace(line), a.EndsAt})
+		if r, err := raisedOf(bytes.TrimSpace(line), alertFor); err == nil { // a write that was cut short left the cursor before its verdicts
+			f.keep(r)
 		}
 	}
 	return f.rewrite()
@@ -65,7 +79,22 @@ func (f *firingAlerts) add(alerts []raised) error {
 	return nil
 }
 
-// list returns the alerts that have not ended.
+// change replaces the alerts for which a function has another, and returns those once they are on disk.
+func (f *firingAlerts) change(next func(raised) (raised, bool)) (changed []raised, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, was := range f.alerts {
+		if is, ok := next(was); ok {
+			f.alerts[i], f.bytes, changed = is, f.bytes+len(is.RawMessage)-len(was.RawMessage), append(changed, is)
+		}
+	}
+	if len(changed) == 0 {
+		return nil, nil
+	}
+	return changed, f.rewrite()
+}
+
+// list returns the alerts that are kept.
 func (f *firingAlerts) list() []raised {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -31,6 +31,8 @@ const (
 	patience = 5
 	// remindInterval is what Prometheus itself uses for alerts.
 	remindInterval = time.Minute
+	// endsPerReminder is how often in that time the cluster is asked for resolutions.
+	endsPerReminder = 6
 )
 
 // Receiver is where verdicts go.
@@ -49,6 +51,8 @@ type forgetful interface {
 	KeepIn(path string) error
 	// Remind delivers again what the receiver should still hold. It runs beside Deliver.
 	Remind(ctx context.Context) error
+	// EndResolved has it hold no longer what the cluster has resolved. It runs beside both.
+	EndResolved(ctx context.Context, cluster *apiclient.Client) error
 }
 
 // Config says what goes where.
@@ -91,7 +95,11 @@ func Run(ctx context.Context, c Config) error {
 		if err := receiver.KeepIn(c.CursorFile + ".firing"); err != nil {
 			return err
 		}
-		background.Go(func() { c.remind(ctx, receiver) })
+		every := cmp.Or(c.remindEvery, remindInterval)
+		background.Go(func() { c.repeat(ctx, every, "reminder failed", func() error { return receiver.Remind(ctx) }) })
+		background.Go(func() {
+			c.repeat(ctx, every/endsPerReminder, "resolved alerts not ended", func() error { return receiver.EndResolved(ctx, c.Cluster) })
+		})
 	}
 
 	background.Go(func() { c.retryRefused(ctx) })
@@ -276,14 +284,11 @@ func takesNothing(err error) bool {
 	return ok && (failure.Op == "dial" || failure.Op == "proxyconnect")
 }
 
-// remind runs until ctx ends.
-func (c *Config) remind(ctx context.Context, receiver forgetful) {
-	for {
-		if err := receiver.Remind(ctx); err != nil && ctx.Err() == nil {
-			c.Log.Warn("reminder failed", "error", err)
-		}
-		if !sleep(ctx, cmp.Or(c.remindEvery, remindInterval)) {
-			return
+// repeat does a job now and then, until ctx ends.
+func (c *Config) repeat(ctx context.Context, every time.Duration, failure string, do func() error) {
+	for goOn := true; goOn; goOn = sleep(ctx, every) {
+		if err := do(); err != nil && ctx.Err() == nil {
+			c.Log.Warn(failure, "error", err)
 		}
 	}
 }

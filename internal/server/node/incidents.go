@@ -1,0 +1,28 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+)
+
+// resolveTimeout is for a core that is stuck. One that runs ends the call as soon as that makes no progress.
+const resolveTimeout = 10 * time.Minute
+
+// Resolve implements httpapi.Backend.
+func (n *node) Resolve(ctx context.Context, asked request.Resolve) (int, error) {
+	if err := n.checkRuled(ctx); err != nil {
+		return 0, err
+	}
+	return callWithin(ctx, n, resolveTimeout, func(done func(int, error)) { n.core.Enter().Calls().Resolve(asked, done) })
+}
+
+// Frontier implements httpapi.Backend.
+func (n *node) Frontier(ctx context.Context, entity, key string) ([]event.ID, error) {
+	if err := n.checkRuled(ctx); err != nil {
+		return nil, err
+	}
+	return call(ctx, n, func(done func([]event.ID, error)) { n.core.Enter().Calls().Frontier(entity, key, done) })
+}
