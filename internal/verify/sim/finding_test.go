@@ -45,7 +45,7 @@ func (s *stage) storedBatches() (n uint64) {
 // awaitSweep runs until the first shard has fewer verdicts.
 func (s *stage) awaitSweep() {
 	s.t.Helper()
-	for had, end := s.storedBatches(), s.Now+s.Retain; s.storedBatches() >= had; s.Run(100 * ms) {
+	for had, end := s.storedBatches(), s.Now+s.Retain; s.storedBatches() >= had; s.Run(10 * ms) {
 		if s.Now > end {
 			s.t.Fatal("nothing expires")
 		}
