@@ -1,0 +1,163 @@
+// Command quiet measures the CPU that a library takes for an event in a process of its own, at the low rates of most services.
+//
+// Each program emits one event for a line of its input. The cost of empty lines at the same rate is taken off.
+// It builds the node and the libraries of a checkout, which may be a release's and needs `npm ci` in clients/node.
+//
+//	go run ./bench/quiet -tree .
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"embed"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"rove.example/rove/internal/tools/local"
+)
+
+//go:embed testdata
+var programs embed.FS
+
+const rules = "{entity: parcel, rules: [{name: paid-first, when: released, require: paid}]}"
+
+// warmUp is how many events give the compilers time.
+const warmUp = 30_000
+
+var (
+	tree     = flag.String("tree", ".", "the checkout to measure")
+	duration = flag.Duration("for", 8*time.Second, "length of each rate's run")
+	only     = flag.String("only", "", "run one language alone, and show the nodes' CPU too")
+	rates    = []int{25, 100, 500}
+)
+
+func main() {
+	flag.Parse()
+	if err := run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) error {
+	root, err := filepath.Abs(*tree)
+	if err != nil {
+		return err
+	}
+	out, err := os.MkdirTemp("", "rove-quiet-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(out)
+	if err := build(ctx, root, out); err != nil {
+		return err
+	}
+	cluster, err := local.Start(ctx, local.Options{Binary: out + "/rove", Nodes: 3})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if _, err := cluster.Nodes[0].Client().PutRules(ctx, []byte(rules)); err != nil {
+		return err
+	}
+	var all errgroup.Group
+	for name, command := range map[string][]string{
+		"Go":      {out + "/quiet"},
+		"Python":  {cmp.Or(os.Getenv("ROVE_PYTHON"), "python3"), out + "/testdata/quiet.py"},
+		"Node.js": {"node", out + "/testdata/quiet.mjs", root},
+		"Java":    {"java", "-cp", out + "/classes", "Quiet"},
+	} {
+		cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+		cmd.Env = append(cmd.Environ(), "ROVE_URL="+strings.Join(cluster.URLs(), ","), "PYTHONPATH="+root+"/clients/python/src")
+		if *only == "" || *only == name {
+			all.Go(func() error { return measure(name, cmd, cluster) })
+		}
+	}
+	return all.Wait()
+}
+
+func build(ctx context.Context, root, out string) error {
+	if err := os.CopyFS(out, programs); err != nil {
+		return err
+	}
+	cmd := exec.CommandContext(ctx, "sh", "-ec", `
+		go build -o "$0/rove" ./cmd/rove
+		go build -o "$0/quiet" "$0/testdata/quiet.go"
+		clients/node/node_modules/.bin/tsc -p clients/node
+		javac -encoding UTF-8 -d "$0/classes" -sourcepath clients/java/src/main/java "$0/testdata/Quiet.java"`, out)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = root, os.Stderr, os.Stderr
+	return cmd.Run()
+}
+
+// measure prints a program's µs for an event at each rate.
+func measure(name string, cmd *exec.Cmd, cluster *local.Cluster) error {
+	var acked bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &acked, os.Stderr
+	input, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return err
+	}
+	sent := 0
+	feed := func(count int, gap time.Duration, emits bool) (own, nodes time.Duration) {
+		ownBefore, nodesBefore, began := cpuTime(cmd.Process.Pid), nodesTime(cluster), time.Now()
+		for i := range count {
+			time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
+			line := "\n"
+			if emits {
+				line, sent = fmt.Sprintln(name, sent), sent+1
+			}
+			_, _ = io.WriteString(input, line) // the count of acknowledgements shows a failure
+		}
+		time.Sleep(time.Second)
+		return (cpuTime(cmd.Process.Pid) - ownBefore) / time.Duration(count), (nodesTime(cluster) - nodesBefore) / time.Duration(count)
+	}
+	feed(warmUp, 200*time.Microsecond, true)
+	row := name + ":"
+	for _, rate := range rates {
+		count, gap := int(duration.Seconds())*rate, time.Second/time.Duration(rate)
+		own, nodes := feed(count, gap, true)
+		ownIdle, nodesIdle := feed(count, gap, false)
+		if row += fmt.Sprintf(" %d µs at %d/s", (own - ownIdle).Microseconds(), rate); *only != "" {
+			row += fmt.Sprintf(" (nodes %d)", (nodes - nodesIdle).Microseconds())
+		}
+		row += ","
+	}
+	input.Close()
+	if err := cmd.Wait(); err != nil || strings.TrimSpace(acked.String()) != strconv.Itoa(sent) {
+		return fmt.Errorf("%s got %q of %d events acknowledged, and ended with %w", name, acked.String(), sent, err)
+	}
+	fmt.Println(strings.TrimSuffix(row, ","))
+	return nil
+}
+
+func nodesTime(cluster *local.Cluster) (sum time.Duration) {
+	for _, node := range cluster.Nodes {
+		sum += cpuTime(node.PID())
+	}
+	return sum
+}
+
+// cpuTime is that of a process's living threads, which unlike its own is not rounded to ticks.
+func cpuTime(pid int) (sum time.Duration) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+	for _, path := range paths {
+		var ran time.Duration
+		text, _ := os.ReadFile(path)
+		_, _ = fmt.Sscan(string(text), &ran) // a thread may have ended
+		sum += ran
+	}
+	return sum
+}
