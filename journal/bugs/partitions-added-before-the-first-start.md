@@ -21,7 +21,7 @@ But that is a missing edge to an event which the cluster will get, and such doub
 **Fix.** For `doubt-for` after partitions were added, or after a first start that can't explain where the keys lie, a silent event with a doubt goes before each key's records in a partition, but after its start.
 A key that lies in one partition gets its verdicts 5 s later. One that lies in two is `inconclusive`, or marked if its record comes later still. The 15 minutes are gone, so a key that starts within them is judged too.
 
-**Cost.** During that time a race between such a record and a program's event is `unordered`, and a verdict that needs the doubt settled needs a running connector. A topic with very few keys can match a default hash by chance.
+**Cost.** During that time a race between such a record and a program's event is `unordered`, and a verdict that needs the doubt settled needs a running connector. Under `settle: never` it is `inconclusive`, where a key that began after the 15 minutes used to be judged. A topic with very few keys can match a default hash by chance.
 
 **A bug on the way.** A reader remembered its gates by key, and not by partition, so a key's second partition got none.
 

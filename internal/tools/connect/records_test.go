@@ -278,6 +278,24 @@ func TestARecordWithAnIDNeverFollowsALaterOne(t *testing.T) {
 	}
 }
 
+func TestARecordFollowsTheFirstOfTwoWithOneIDAndAnotherValueIsAConflict(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, countingRules+"    unordered: ignore"), connecttest.StartKafka(t, 2)
+	connecttest.Start(t, withItem(stepsOf(kafka, "order: log"), "id: value.n % 10"), cluster.URLs()...)
+	producer := kafka.Client(kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	write := func(partition int32, records ...*kgo.Record) {
+		for _, r := range records {
+			r.Partition = partition
+		}
+		produce(t, producer, records...)
+		kafka.AwaitCommitted()
+	}
+	write(0, step("same", 1), step("same", 2), step("other", 1))
+	write(1, step("same", 2), step("same", 3), step("other", 11))
+	write(1, step("same", 2))
+	wantOutcomes(t, cluster, map[string]string{"same": "satisfied satisfied satisfied", "other": "inconclusive satisfied"})
+}
+
 func TestARecordThatIsWrittenAgainToAnotherPartitionCountsOnce(t *testing.T) {
 	t.Parallel()
 	cluster, kafka := localtest.Start(t, "{entity: parcel, rules: [{name: seen, when: first, assert: 'true'}]}"), connecttest.StartKafka(t, 2)

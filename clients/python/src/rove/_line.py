@@ -17,7 +17,8 @@ from ._frames import Kind, encode_frame, take_frames
 from ._settings import Settings, port_of
 from ._threads import NATIVE, start_thread
 
-_CHUNK_BYTES = 256 << 10
+_CHUNK_BYTES = 64 << 10
+"""A larger buffer would be mapped and unmapped at each read."""
 _MAX_HEAD_BYTES = 64 << 10
 _WOULD_BLOCK = BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError
 
