@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"syscall"
 
 	"rove.example/rove/client"
 )
@@ -15,7 +16,8 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+	_ = syscall.SetNonblock(0, true) // so that it waits as a server does, and not in a system call
+	for lines := bufio.NewScanner(os.NewFile(0, "input")); lines.Scan(); {
 		if key := lines.Text(); key != "" {
 			rove.Emit(context.Background(), "parcel", key, "scanned", client.String("depot", "north"), client.Int("grams", 7))
 		}

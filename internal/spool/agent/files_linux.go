@@ -136,8 +136,8 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// serveFile drains a ring until it is delivered and removed, or the agent stops. bell has a function called at each write to the file.
-func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ringFile, func()) (stop func(), _ error)) error {
+// serveFile drains a ring until it is delivered and removed, or the agent stops. bell is as the watcher's addBell.
+func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ringFile, func()) (listen, stop func(), _ error)) error {
 	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
 	if r := (&relay{identity: &h.Identity, route: route}); h.OwnDrainer && !f.follow(ctx, func(conn net.Conn) { r.serve(ctx, conn) }) {
@@ -161,7 +161,7 @@ func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ri
 	}
 	s.file, s.stored = f, f
 	s.lead, s.sameBoot = ring.Lead(h.Boot)
-	stopBell, err := bell(f, func() {
+	listen, stopBell, err := bell(f, func() {
 		if current := s.current.Load(); current != nil {
 			current.drainer.Arm()
 		}
@@ -170,6 +170,7 @@ func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ri
 		return fmt.Errorf("watch it: %w", err)
 	}
 	defer stopBell()
+	s.listen = listen
 	var following sync.WaitGroup
 	delivered := a.deliverFile(ctx, s, h, func() {
 		following.Go(func() {
@@ -230,7 +231,7 @@ func (a *Agent) adopt(place Place, route Route) {
 			continue
 		}
 		if _, refusal := route(&h.Identity); refusal == nil && refuses(f.connect()) && f.lock() {
-			if err := a.serveFile(f, h, route, func(*ringFile, func()) (func(), error) { return func() {}, nil }); err != nil {
+			if err := a.serveFile(f, h, route, func(*ringFile, func()) (_, _ func(), _ error) { return func() {}, func() {}, nil }); err != nil {
 				a.log.Warn("a dead neighbour's ring stays", "ring", f.Name(), "error", err)
 			}
 		}

@@ -28,6 +28,7 @@ type session struct {
 	identity ring.Identity
 	file     io.ReaderAt  // nil on a dialled line
 	stored   ring.Storage // nil unless it is the writer's own file
+	listen   func()       // has the next write to that wake the drainer
 	sameBoot bool         // this process has the clock of the records, but for the lead
 	lead     time.Duration
 	pumped   pumped
@@ -219,7 +220,9 @@ func (a *attempt) Remains() *drain.Remains {
 // Sleep implements drain.Ring.
 func (a *attempt) Sleep() {
 	if a.stored != nil {
-		ring.AskForBell(a.stored)
+		ring.AskForBell(a.stored) // before it listens, or it would wake itself
+		a.listen()
+		ring.AskForBell(a.stored) // the writer may have rung unheard
 	}
 }
 

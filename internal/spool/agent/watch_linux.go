@@ -18,8 +18,6 @@ import (
 const (
 	// ringsForAUser is how many rings of one user are served at once. The others wait, and their pumps dial.
 	ringsForAUser = 1024
-	// bellGap is the least time between two looks at the bells, since some writers ring with every record.
-	bellGap = 200 * time.Microsecond
 )
 
 // watcher learns of new rings and of their bells from one inotify instance, so it does nothing while no ring is written.
@@ -77,7 +75,6 @@ func (w *watcher) run() {
 			w.take(watch, mask, bytes.TrimRight(rest[syscall.SizeofInotifyEvent:end], "\x00"))
 			rest = rest[end:]
 		}
-		time.Sleep(bellGap)
 	}
 }
 
@@ -165,15 +162,32 @@ func (w *watcher) seatsOf(user uint32) chan struct{} {
 	return w.users[user]
 }
 
-func (w *watcher) addBell(f *ringFile, bell func()) (stop func(), _ error) {
+// addBell has a function called at the next write to a file, and again after each call of listen. Node.js rings with every record.
+func (w *watcher) addBell(f *ringFile, ring func()) (listen, stop func(), _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	watch, err := syscall.InotifyAddWatch(w.raw, pathOf(int(f.Fd())), syscall.IN_MODIFY)
+	path := pathOf(int(f.Fd()))
+	watch, err := syscall.InotifyAddWatch(w.raw, path, syscall.IN_MODIFY)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	w.bells[watch] = bell
-	return func() {
+	muted := false
+	setMuted := func(to bool, mask uint32) {
+		if muted != to {
+			muted = to
+			_, _ = syscall.InotifyAddWatch(w.raw, path, mask) // the watch exists, and the writer's next poll wakes the drainer too
+		}
+	}
+	w.bells[watch] = func() {
+		setMuted(true, syscall.IN_DELETE_SELF)
+		ring()
+	}
+	listen = func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		setMuted(false, syscall.IN_MODIFY)
+	}
+	return listen, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.bells, watch)
