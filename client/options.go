@@ -36,9 +36,9 @@ type Options struct {
 	// The default is ROVE_SPOOL, or else a place in /run/rove or /dev/shm where a node on this machine finds it.
 	Spool string
 
-	// Linger is how long the first event of a batch waits for others. Negative means no wait. The default
-	// adapts: no wait after 3 ms with no events, else 300 µs, or up to 100 ms while the node is slow to answer.
-	// An event that can decide a verdict ends the wait, though only once in each such time.
+	// Linger is how long the first event of a batch waits for others. An event that can decide a verdict ends the wait, though only
+	// once in each such time. By default, events leave just before the node's beat. Negative means that they wait for nothing, not
+	// even for that, which costs the cluster several times more.
 	Linger time.Duration
 	// BufferBytes bounds the ring's unanswered events. Past it, new events are dropped.
 	// Those of stalled keys go first, once they fill half of it. The default is 32 MiB.
@@ -79,7 +79,7 @@ type Options struct {
 	// quickly, and must not call Flush or Close. The default logs each kind
 	// of problem with [log/slog.Warn], at most once a minute.
 	OnError func(error)
-	// OnAck hears of each event and each drop notice that the cluster has acknowledged.
+	// OnAck hears of each event and each drop notice that the cluster has acknowledged. To wait for one, call Flush.
 	OnAck func(Ack)
 }
 

@@ -51,7 +51,7 @@ func (c *Client) openRing(urls []*url.URL) (run func(context.Context)) {
 	if len(urls) == 0 {
 		nodes = []drain.Node{{Name: "behind " + o.Spool, Dial: c.dialAgent}}
 	}
-	c.drainer = drain.New(own, drain.Config{Identity: id, Nodes: nodes, Memory: int(^uint(0) >> 1), Linger: o.Linger, Alerts: true})
+	c.drainer = drain.New(own, drain.Config{Identity: id, Nodes: nodes, Memory: int(^uint(0) >> 1), Linger: o.Linger})
 	return func(ctx context.Context) {
 		if err := errors.Join(placeErr, fileErr); err != nil && o.Spool != "" {
 			c.report(fmt.Errorf("the ring is in memory, so events can die with this process: %w", err))

@@ -78,7 +78,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 |---|---|---|
 | [one-ring-and-one-drainer](one-ring-and-one-drainer.md) | How an event outlives its process, and why one drainer serves all languages. | current |
 | [emit-and-the-sender](emit-and-the-sender.md) | How `Emit` avoids waiting. | partly superseded by [one-ring-and-one-drainer](one-ring-and-one-drainer.md) |
-| [filling-a-batch](filling-a-batch.md) | How long a sender waits to fill a batch. | current |
+| [filling-a-batch](filling-a-batch.md) | How long a sender waits to fill a batch. | in part superseded by [beat](beat.md) |
 | [a-second-node-for-senders](a-second-node-for-senders.md) | Going to a second node while the first is late, and sending deciding events at once. | current |
 | [bursts-wait-at-the-sender](bursts-wait-at-the-sender.md) | Why a burst waits in the client and not on disk. | current |
 | [carrying-context](carrying-context.md) | How order is carried in bounded memory and headers. | joins superseded by [references-in-the-nodes](references-in-the-nodes.md) |
@@ -126,12 +126,12 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 |---|---|---|
 | [direct-hops](direct-hops.md) | Asking the last host for a monitor, and who holds the shards. | direct hops superseded by [hops-through-the-home](hops-through-the-home.md) |
 | [hops-through-the-home](hops-through-the-home.md) | Why a host asks a monitor's home for it, and other ways to shorten a real fleet's tail. | current |
-| [sending-ahead](sending-ahead.md) | Sending a monitor to the host where it will probably decide. | current |
+| [sending-ahead](sending-ahead.md) | Sending a monitor to the host where it will probably decide. | superseded by [beat](beat.md) |
 | [overdue-turns](overdue-turns.md) | A key with many writers. | partly superseded by [crowds-of-waiting-hosts](crowds-of-waiting-hosts.md) |
 | [crowds-of-waiting-hosts](crowds-of-waiting-hosts.md) | Why a short stall of one shard lasted, how stalled keys held up others, and folding at the home. | current |
 | [taking-events-in](taking-events-in.md) | How a node bounds the memory of events that it has read. | admission superseded by [overload](overload.md) |
 | [overload](overload.md) | Limits, quotas and fair shares past capacity. | giving up superseded by [refusing-only-at-admission](refusing-only-at-admission.md) |
-| [patient-commits](patient-commits.md) | Deferring the commits that nobody waits for. | current |
+| [patient-commits](patient-commits.md) | Deferring the commits that nobody waits for. | in part superseded by [beat](beat.md) |
 | [relays](relays.md) | Bundling the frames of busy nodes, and what else was tried on full machines. | superseded by [ferry](ferry.md) |
 | [detours](detours.md) | Going round a cut link. | current |
 | [ferry](ferry.md) | How messages that nobody waits for share their packets, and what few holders would do instead. | partly superseded by [hubs-under-a-sudden-load](hubs-under-a-sudden-load.md) |
@@ -239,17 +239,18 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [crowds-of-connections](crowds-of-connections.md) | Limits on descriptors, and stalled uploads. | current |
 | [small-posts](small-posts.md) | Why small posts bypass `net/http`. | current |
 | [cpu-per-event](cpu-per-event.md) | What cut the nodes' CPU for an event, change by change. | history |
-| [spacing-writes](spacing-writes.md) | Why a saturated node asks for a gap between writes, and what an event still costs. | current |
+| [spacing-writes](spacing-writes.md) | Why a saturated node asks for a gap between writes, and what an event still costs. | superseded by [beat](beat.md) |
 | [other-interfaces](other-interfaces.md) | Listings, lookups, Node.js, `check`, `replay` and `Emit` on a busy core, beside `fd5eef8`. Why rare violations are looked up singly, and XES is read with `gosax`. | current |
 | [the-slowest-verdicts](the-slowest-verdicts.md) | Where the slowest verdicts waited. | history |
-| [verdicts-go-first](verdicts-go-first.md) | Sending and syncing what a verdict waits for at once, and a thread for the streams under strain. | in part superseded by [resting](resting.md) |
+| [verdicts-go-first](verdicts-go-first.md) | Sending and syncing what a verdict waits for at once, and a thread for the streams under strain. | in part superseded by [beat](beat.md) |
 | [special-mechanisms-of-a-node](special-mechanisms-of-a-node.md) | Which ways round the standard library pay, each measured alone. | current |
 | [delays-and-windows](delays-and-windows.md) | Which delays and windows remain and why, and the size of one event's path. | current |
 | [lanes](lanes.md) | How a node uses several cores. | current |
-| [resting](resting.md) | Why a busy node rests between iterations. | current |
+| [resting](resting.md) | Why a busy node rests between iterations. | superseded by [beat](beat.md) |
 | [following-the-bottleneck](following-the-bottleneck.md) | What limits few large nodes at full speed. | current |
 | [ticking-what-is-due](ticking-what-is-due.md) | Which shards a tick visits. | current |
-| [wake-ups](wake-ups.md) | What wakes a quiet node. | current |
+| [wake-ups](wake-ups.md) | What wakes a quiet node. | in part superseded by [beat](beat.md) |
+| [beat](beat.md) | One beat for the whole cluster, in place of eight ways of batching. | current |
 
 ## Reading verdicts
 

@@ -151,8 +151,8 @@ func printCounts(f *sim.Figures) {
 	for i, cause := range sim.Causes {
 		fmt.Printf(" %s %.3f;", cause, f.Loaded.Sum(func(c sim.Counts) uint64 { return c.ByCause[i] })/f.Loaded.Sum(events))
 	}
-	fmt.Printf("\nHops: %.2f an event, %.1f%% sent ahead. Refused commits: %.4f an event. Simulated time to a verdict: p50 %v, p99 %v.\n",
-		float64(f.Hops)/float64(f.AllEvents), 100*float64(f.GuessedHops)/float64(f.Hops),
+	fmt.Printf("\nHops: %.2f an event. Refused commits: %.4f an event. Simulated time to a verdict: p50 %v, p99 %v.\n",
+		float64(f.Hops)/float64(f.AllEvents),
 		float64(f.Refolds)/float64(f.AllEvents), f.Latency(0.5), f.Latency(0.99))
 	busiest := slices.MaxFunc(f.Loaded.Nodes, func(a, b sim.Counts) int { return cmp.Compare(a.Events, b.Events) })
 	seconds := f.Loaded.Length.Seconds()

@@ -31,6 +31,7 @@ type NodeCmd struct {
 	PendingTimeout time.Duration `default:"30s" help:"How long a monitor waits for a missing event."`
 	Retain         time.Duration `default:"24h" help:"How long an ended monitor is kept after its last event."`
 	RetainIdle     time.Duration `default:"720h" help:"How long any other monitor is kept after its last event."`
+	Beat           time.Duration `default:"${default_beat}" help:"How long an event may wait for others, unless its sender waits too. A longer beat costs less, and 0 turns it off. Give all nodes the same."`
 	Lanes          int           `placeholder:"N" help:"How many cores may work on monitors at once. By default it is half of them up to 4, and then a fifth of them up to 8."`
 	Memory         byteSize      `placeholder:"SIZE" help:"The memory that it sizes its caches for: 256MiB, or 128MiB with --no-shards. More makes events for sleeping monitors cheaper."`
 	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
@@ -98,7 +99,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 		Name: c.ID, Zone: zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds, Spool: c.Spool,
 		Access: c.access(), Reload: reload, Restart: restart,
 		NoShards: c.NoShards, Stays: c.Stays, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
-		Lanes: c.Lanes, Memory: c.budget(), TraceBytes: int64(c.TraceSize), Version: Version(), Log: log,
+		Beat: cmp.Or(c.Beat, node.NoBeat), Lanes: c.Lanes, Memory: c.budget(), TraceBytes: int64(c.TraceSize), Version: Version(), Log: log,
 	})
 	if errors.Is(err, node.ErrNotHandedOver) {
 		return ExitError{Code: ExitFound, Err: err}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 )
 
@@ -50,7 +51,7 @@ type root struct {
 }
 
 // flagDefaults are the values that flags' tags refer to.
-var flagDefaults = kong.Vars{"default_url": DefaultURL, "default_shards": strconv.Itoa(cluster.DefaultShards)}
+var flagDefaults = kong.Vars{"default_url": DefaultURL, "default_beat": limits.Beat.String(), "default_shards": strconv.Itoa(cluster.DefaultShards)}
 
 // Exit codes, beside 0.
 const (

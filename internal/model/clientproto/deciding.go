@@ -9,8 +9,8 @@ import (
 const (
 	// decidingHeader asks for Deciding frames. A client that does not send it gets none.
 	decidingHeader = "Rove-Deciding"
-	// gapHeader does the same for Gap frames.
-	gapHeader = "Rove-Gap"
+	// beatHeader does the same for Beat frames.
+	beatHeader = "Rove-Gap"
 	// EveryType stands for all event types in a Deciding frame.
 	EveryType = "*"
 	// maxDecidingBytes is the size past which a list of types becomes EveryType.
@@ -20,8 +20,8 @@ const (
 // WantsDeciding reports whether a request for a stream asks for Deciding frames.
 func WantsDeciding(r *http.Request) bool { return r.Header.Get(decidingHeader) != "" }
 
-// WantsGaps reports whether it asks for Gap frames.
-func WantsGaps(r *http.Request) bool { return r.Header.Get(gapHeader) != "" }
+// WantsBeat reports whether it asks for Beat frames.
+func WantsBeat(r *http.Request) bool { return r.Header.Get(beatHeader) != "" }
 
 // AppendDeciding appends a Deciding frame.
 func AppendDeciding(b []byte, types []string) []byte {

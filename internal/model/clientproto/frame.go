@@ -50,10 +50,9 @@ const (
 	// Awaited is empty, and says that the next Events frame is to be answered at once, whatever
 	// the deferral. It is not an item. A client sends it only after it has had a Deciding frame.
 	Awaited
-	// Gap holds the milliseconds that a saturated node wants between the client's writes, and may leave between
-	// its own, or 0 as at the start. A second number may follow: the milliseconds for which the client may keep back
-	// events that decide nothing. A node sends it when either changes, if the client has asked.
-	Gap
+	// Beat holds two numbers that are 0, and then the microseconds of the node's period and of the wait for its next beat.
+	// A node sends it after its Hello and with its answers, if the client has asked. One of an earlier release may end after any number.
+	Beat
 	// Writer holds a name under which the client answers questions about its notes. It is not an item.
 	Writer
 	// Questions holds questions back to back: see AppendQuestion.
@@ -98,7 +97,7 @@ const (
 
 // FromNode reports whether only a node sends frames of this kind.
 func (k Kind) FromNode() bool {
-	return k == Hello || k == Answers || k == Goodbye || k == Deciding || k == Gap || k == Questions || k == Roll
+	return k == Hello || k == Answers || k == Goodbye || k == Deciding || k == Beat || k == Questions || k == Roll
 }
 
 const (
@@ -139,25 +138,25 @@ func ReadNumber(payload []byte) (uint64, error) {
 	return n, r.Err()
 }
 
-// AppendGap appends a Gap frame.
-func AppendGap(b []byte, gap, linger time.Duration) []byte {
-	payload := codec.Uint(nil, gap.Milliseconds())
-	if linger > 0 {
-		payload = codec.Uint(payload, linger.Milliseconds())
-	}
-	return AppendFrame(b, Gap, payload)
+// AppendBeat appends a Beat frame.
+func AppendBeat(b []byte, period, wait time.Duration) []byte {
+	start := len(b)
+	b = codec.Uint(codec.Uint(append(Begin(b, Beat), 0, 0), period.Microseconds()), wait.Microseconds())
+	End(b[start:])
+	return b
 }
 
-// ReadGap decodes the payload of a Gap frame, and holds both times to their limits.
-func ReadGap(payload []byte) (gap, linger time.Duration, _ error) {
+// ReadBeat decodes the payload of a Beat frame. The period is 0 if it names none that a node could have.
+func ReadBeat(payload []byte) (period, wait time.Duration) {
 	r := codec.NewReader(payload)
-	read := func(limit time.Duration) time.Duration {
-		return time.Duration(min(r.Uint(), uint64(limit.Milliseconds()))) * time.Millisecond
+	_, _ = r.Uint(), r.Uint()
+	read := func() time.Duration {
+		return time.Duration(r.Below(int(limits.LongestBeat.Microseconds())+1)) * time.Microsecond
 	}
-	if gap = read(limits.BatchGap); r.Len() > 0 {
-		linger = read(limits.Linger)
+	if period, wait = read(), read(); r.Err() != nil || period < limits.ShortestBeat {
+		return 0, 0
 	}
-	return gap, linger, r.Err()
+	return period, wait
 }
 
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.

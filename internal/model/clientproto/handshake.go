@@ -203,9 +203,9 @@ func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) 
 	return dial(ctx, node, token, config)
 }
 
-// DialPaced is Dial for a client that reads Deciding and Gap frames.
+// DialPaced is Dial for a client that reads Deciding and Beat frames.
 func DialPaced(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
-	return dial(ctx, node, token, config, decidingHeader, gapHeader)
+	return dial(ctx, node, token, config, decidingHeader, beatHeader)
 }
 
 func dial(ctx context.Context, node *url.URL, token string, config *tls.Config, wishes ...string) (*Conn, error) {
@@ -218,7 +218,7 @@ func dial(ctx context.Context, node *url.URL, token string, config *tls.Config, 
 
 // OpenPaced is DialPaced on a connection to an agent, which passes the stream on to a node.
 func OpenPaced(ctx context.Context, agent net.Conn) (*Conn, error) {
-	return open(ctx, agent, &url.URL{Host: "agent"}, "", decidingHeader, gapHeader)
+	return open(ctx, agent, &url.URL{Host: "agent"}, "", decidingHeader, beatHeader)
 }
 
 func open(ctx context.Context, conn net.Conn, node *url.URL, token string, wishes ...string) (*Conn, error) {

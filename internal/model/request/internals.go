@@ -29,6 +29,14 @@ type Internals struct {
 	// events had been stored, and UnsureAnswers made theirs unsure.
 	Questions, LateAnswers, UnsureAnswers uint64
 
+	// BeatStep is how long a step of the beat is. ClockError is the most by which a node's cluster time is off, as the control group's leader measures it.
+	BeatStep, ClockError time.Duration
+	Iterations           uint64
+	// EventsHeld waited at this node for a beat, and the senders of EventsAwaited took it off the beat.
+	EventsHeld, EventsAwaited uint64
+	// LateFrames came between two waves, and LateSyncs began after their step.
+	LateFrames, LateSyncs uint64
+
 	// Lanes is how many the node has, and SpreadLanes how many now have a goroutine of their own.
 	Lanes, SpreadLanes uint64
 

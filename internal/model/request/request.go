@@ -49,6 +49,12 @@ type Sink interface {
 	Flush()
 }
 
+// A Patient is a Sink whose events may wait for the beat.
+type Patient interface {
+	// Patient reports whether its sender now goes on without the answers.
+	Patient() bool
+}
+
 // A Reassurer is a Sink whose sender leaves a node that is silent.
 type Reassurer interface {
 	// Reassure tells the sender that it would wait as long at any other node. It is called only while an event of the batch has no result.
@@ -152,7 +158,6 @@ type Stats struct {
 	Resident      uint64 // monitors staying at this node
 	Births        uint64
 	Hops          uint64 // arrivals at this node that changed a monitor's host
-	GuessedHops   uint64 // those that used a copy that was sent ahead
 	HopsFrom      map[cluster.NodeID]uint64
 	Refolds       uint64 // commits that lost the version check
 	Commits       uint64 // as a home

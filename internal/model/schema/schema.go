@@ -293,7 +293,6 @@ type Stats struct {
 	Resident          uint64            `json:"resident"`
 	Births            uint64            `json:"births"`
 	Hops              uint64            `json:"hops"`
-	GuessedHops       uint64            `json:"guessed_hops"`
 	HopsFrom          map[string]uint64 `json:"hops_from"`
 	Refolds           uint64            `json:"refolds"`
 	Commits           uint64            `json:"commits"`

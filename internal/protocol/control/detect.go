@@ -86,7 +86,7 @@ func (l *leader) newPing(through string) ping {
 func (l *leader) stamp() time.Duration { return l.now - l.elected + 1 }
 
 func (l *leader) tickPeers() {
-	l.onStatus(l.status(l.term, l.stamp()))
+	l.onStatus(l.status(l.term, l.stamp()), l.agreedTime(l.now))
 	l.allowPatience()
 	l.measureDistances()
 	l.reviewPaces()
@@ -190,7 +190,7 @@ func (l *leader) excuse(gap time.Duration) {
 	}
 }
 
-func (l *leader) onStatus(s status) {
+func (l *leader) onStatus(s status, itsTime time.Duration) {
 	l.noteUnheard(s)
 	if s.Term == 0 {
 		l.ping(s.Node.Addr)
@@ -215,7 +215,7 @@ func (l *leader) onStatus(s status) {
 	if sent <= p.answered {
 		return
 	}
-	p.trips.add(l.now - sent)
+	p.trips.add(trip{l.now - sent, itsTime - l.agreedTime((sent+l.now)/2)})
 	if n.Incarnation != l.incarnation {
 		l.lastTrip = l.now - sent
 	}

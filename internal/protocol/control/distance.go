@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -10,14 +11,21 @@ type distances struct {
 	// Farthest is the longest to a working node, and Voters the one that reaches a majority of the voters.
 	Farthest time.Duration `proto:"1"`
 	Voters   time.Duration `proto:"2"`
+	// ClockError is the most by which a working node's cluster time differs from the leader's.
+	ClockError time.Duration `proto:"3"`
 }
 
 // trips has the latest round trips to one node. The shortest is its distance, so that a hiccup does not count.
-type trips [3]time.Duration
+type trips [3]trip
 
-func (t *trips) add(trip time.Duration) { *t = trips{trip, t[0], t[1]} }
+// trip is how long a ping took, and how far the node's clock was ahead, if both ways took as long.
+type trip struct{ took, ahead time.Duration }
 
-func (t *trips) distance() time.Duration { return slices.Min(t[:]) }
+func (t *trips) add(latest trip) { *t = trips{latest, t[0], t[1]} }
+
+func (t *trips) shortest() trip {
+	return slices.MinFunc(t[:], func(a, b trip) int { return cmp.Compare(a.took, b.took) })
+}
 
 func (l *leader) measureDistances() {
 	var d distances
@@ -27,22 +35,25 @@ func (l *leader) measureDistances() {
 		if !n.Working() {
 			continue
 		}
-		trip := l.peer(n).trips.distance()
-		if d.Farthest = max(d.Farthest, trip); n.Voter {
-			voters = append(voters, trip)
+		trip := l.peer(n).trips.shortest()
+		if d.Farthest, d.ClockError = max(d.Farthest, trip.took), max(d.ClockError, trip.ahead.Abs()); n.Voter {
+			voters = append(voters, trip.took)
 		}
 	}
 	if slices.Sort(voters); len(voters) > 0 {
 		d.Voters = voters[len(voters)/2]
 	}
 	if l.now-l.elected < mostPatience { // it may not have heard them yet
-		d = distances{max(d.Farthest, l.distances.Farthest), max(d.Voters, l.distances.Voters)}
+		d.Farthest, d.Voters = max(d.Farthest, l.distances.Farthest), max(d.Voters, l.distances.Voters)
 	}
 	l.distances = d
 }
 
 // RoundTrip is the usual one between nodes, with no queue on the way.
 func (c *Control) RoundTrip() time.Duration { return c.distances.Voters }
+
+// ClockError is how well the nodes agree on cluster time.
+func (c *Control) ClockError() time.Duration { return c.distances.ClockError }
 
 // candidacyTime is how long a voter waits to hear that one ahead of it stands. That one may be gone too.
 func (c *Control) candidacyTime() time.Duration { return 2 * c.electionTime() / 5 }

@@ -72,7 +72,7 @@ func (c *Control) onStatus(m *message, s status) error {
 		return codec.ErrMalformed
 	case c.leader != nil:
 		c.leader.gaugeClock(m, s)
-		c.leader.onStatus(s)
+		c.leader.onStatus(s, m.Time)
 	case c.cluster != 0 && s.Term == 0:
 		c.refer(m.From)
 		c.offerErrands(m)

@@ -42,7 +42,6 @@ type lane struct {
 	opened  mail // of the turn under way
 	notices []notice
 	forLoop []byte // messages to this node that are not for this lane alone
-	urgent  disk.Position
 	group   [together][]byte
 }
 
@@ -72,7 +71,7 @@ func (m *mail) makeCalls() {
 // enter readies a lane that is not away for an input.
 func (l *lane) enter() *lane {
 	c := l.core
-	l.env.Now, l.env.Clock, l.env.HearsThird = c.env.Now, c.env.Clock, c.env.HearsThird
+	l.env.Now, l.env.Clock, l.env.HearsThird, l.env.Beat = c.env.Now, c.env.Clock, c.env.HearsThird, c.env.Beat
 	c.active.add(l.number)
 	return l
 }
@@ -179,10 +178,3 @@ func (l *lane) receiveOwn() bool {
 }
 
 func (l *lane) noteTimes() { l.due, l.pace = min(l.host.Due(), l.shards.Due()), l.host.Pace() }
-
-// noteUrgent is due once the lane's records are in the WAL.
-func (l *lane) noteUrgent() {
-	if urgent := l.shards.Logs().UrgentThrough(); urgent != l.urgent {
-		l.urgent, l.core.urgent = urgent, l.core.disk.written
-	}
-}

@@ -14,8 +14,10 @@ import (
 func (c *Core) Stats() request.Stats {
 	c.meet()
 	stats := c.env.Snapshot()
-	stats.Commits, stats.EventsAcked, stats.EventsFerried, stats.HopsFrom = 0, 0, 0, map[cluster.NodeID]uint64{}
+	stats.Commits, stats.EventsAcked, stats.HopsFrom = 0, 0, map[cluster.NodeID]uint64{}
 	c.router.Describe(&stats.Internals)
+	stats.EventsWaiting += uint64(c.held.events)
+	stats.BeatStep, stats.ClockError = c.beat.Step(), c.control.ClockError()
 	for _, l := range c.lanes {
 		own := l.env.Snapshot()
 		l.shards.Describe(&own.Internals)
@@ -61,15 +63,11 @@ func addCounts(sum, more reflect.Value) {
 // EventsAcked is that of Stats, as of the last tick.
 func (c *Core) EventsAcked() uint64 { return c.env.Stats.EventsAcked }
 
-// EventsFerried is that of Stats, as of the last tick.
-func (c *Core) EventsFerried() uint64 { return c.env.Stats.EventsFerried }
-
 // shareTraffic tells the loop and each lane of the traffic of all. It needs a meeting.
 func (c *Core) shareTraffic() {
 	all := &c.env.Stats
-	all.Commits, all.EventsAcked, all.EventsFerried = 0, 0, 0
+	all.Commits, all.EventsAcked = 0, 0
 	for _, l := range c.lanes {
-		all.EventsFerried += l.env.Stats.EventsFerried
 		all.Commits, all.EventsAcked = all.Commits+l.env.Stats.Commits, all.EventsAcked+l.env.Stats.EventsAcked
 	}
 	for _, l := range c.lanes {
@@ -94,14 +92,11 @@ func (c *Core) noteOwed() {
 	}
 	for _, node := range c.owing {
 		c.control.NoteOwed(node, c.owed[node])
-		if c.owed[node] >= longOwed {
-			c.resting.noteTrouble(c.now)
-		}
 	}
 }
 
 // Busy reports whether any event is still on its way to a commit. It begins a meeting.
 func (c *Core) Busy() bool {
 	c.meet()
-	return len(c.notices) > 0 || slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.env.Stats.EventsWaiting+l.env.Stats.EventsKept > 0 })
+	return len(c.notices)+c.held.events > 0 || slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.env.Stats.EventsWaiting+l.env.Stats.EventsKept > 0 })
 }

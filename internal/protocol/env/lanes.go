@@ -28,7 +28,6 @@ func (e *Env) NewLane(number, lanes int, random *rand.Rand) *Env {
 		lane: lane{loop: e, number: number, lanes: lanes},
 		Wall: e.Wall, Rand: random, Log: e.Log, Watermarks: e.Watermarks, Leeways: e.Leeways, Sizes: e.Sizes,
 	}
-	l.Returns.Divide(lanes)
 	return l
 }
 

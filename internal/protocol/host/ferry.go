@@ -102,7 +102,6 @@ func (h *Host) nudgePast(s *resident) {
 		h.env.Stats.Nudges++
 		_, route := h.env.Route(s.shard)
 		h.env.ShareLeader(last, s.shard)
-		h.env.Out.Rush(last)
 		h.env.Out.Send(last, append(route.Append(h.env.Out.Scratch(), peerproto.KindNudge), s.key()...))
 	}
 }
@@ -130,7 +129,6 @@ func (f *ferrying) wasNudged(hash uint32) bool {
 // leaveFerry repeats a request that someone has begun to wait for.
 func (h *Host) leaveFerry(s *resident) {
 	h.sendHome(s)
-	h.env.Out.Rush(s.sentTo)
 	if s.phase == committing { // it may have arrived, and been kept back
 		h.env.Out.Send(s.sentTo, []byte{peerproto.KindHurry})
 	}

@@ -54,7 +54,6 @@ type resident struct {
 	shared  bool  // ask for the monitor before folding: this copy is probably not the latest
 	away    bool  // it certainly is not
 	crowded bool  // other hosts were waiting for it too at its last operation
-	guessed bool  // it was sent ahead, and no commit builds on it yet
 	recent  bool  // it has had an operation since the hand last passed
 	cost    uint8 // a slow fold that was stopped is taken to need 1<<cost pauses
 	place   int32 // among the busy residents

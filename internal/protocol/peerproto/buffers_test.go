@@ -22,7 +22,7 @@ func TestFramesKeepTheirMessagesAsTheyChangeBuffers(t *testing.T) {
 			}
 		}
 		lane.MoveTo(&node)
-		node.Drain(1, 0, func(to cluster.NodeID, frame []byte) {
+		node.Drain(func(to cluster.NodeID, frame []byte) {
 			r := codec.NewReader(frame[1:])
 			ReadHeader(&r)
 			got[to] = append(got[to], r.Rest()...)

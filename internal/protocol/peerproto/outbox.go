@@ -3,9 +3,7 @@ package peerproto
 import (
 	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
-	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
@@ -18,8 +16,6 @@ const BulkBytes = limits.BulkBytes
 const (
 	// FrameTarget is the size past which a frame is closed and another begun.
 	FrameTarget = 1 << 20
-	// gatherBytes is the size from which a frame gains little by waiting for more.
-	gatherBytes = 16 << 10
 	// maxRiders is how many bytes of messages wait for a frame to one node.
 	maxRiders = 1 << 10
 )
@@ -49,7 +45,6 @@ type Outbox struct {
 	open    map[cluster.NodeID]int    // index into frames
 	recent  [64]int                   // a guess at open, by the low bits of a node's id
 	riders  map[cluster.NodeID][]byte // messages that wait for the next frame
-	rushed  []cluster.NodeID
 	spare   [][]byte
 	scratch [2048]byte
 }
@@ -58,8 +53,6 @@ type frame struct {
 	to     cluster.NodeID
 	bytes  []byte
 	closed bool
-	// keptUntil is set by the first Drain that keeps the frame back.
-	keptUntil time.Duration
 }
 
 func (f *frame) takes(to cluster.NodeID) bool {
@@ -90,7 +83,6 @@ const Patient cluster.NodeID = maxLength >> 1
 func (o *Outbox) SendPatient(to cluster.NodeID, message []byte) {
 	if to != o.Self {
 		to |= Patient
-		o.Rush(to) // it finds its company in the router
 	}
 	o.Send(to, message)
 }
@@ -200,45 +192,17 @@ func (o *Outbox) TakeOwn(receive func(frame []byte)) bool {
 	return true
 }
 
-// Rush says that a verdict waits for what this iteration sends to a node.
-func (o *Outbox) Rush(to cluster.NodeID) {
-	if o.Into != nil {
-		o.Into.Rush(to)
-		return
-	}
-	if last := len(o.rushed) - 1; last < 0 || o.rushed[last] != to {
-		o.rushed = append(o.rushed, to)
-	}
-}
-
-// Drain passes the other frames to send, which must copy them. One that is small and not rushed
-// first gathers messages for a while. Drain returns the time by which it should be called again.
-func (o *Outbox) Drain(now, gather time.Duration, send func(to cluster.NodeID, frame []byte)) (due time.Duration) {
-	for _, to := range o.rushed {
-		if i, ok := o.open[to]; ok {
-			o.frames[i].closed = true
-		}
-	}
-	due, o.rushed = math.MaxInt64, o.rushed[:0]
-	kept := o.frames[:0]
+// Drain passes the other frames to send, which must copy them.
+func (o *Outbox) Drain(send func(to cluster.NodeID, frame []byte)) {
 	for _, f := range o.frames {
-		if f.keptUntil == 0 {
-			f.keptUntil = now + gather
-		}
-		switch {
-		case f.bytes == nil:
-		case now < f.keptUntil && !f.closed && len(f.bytes) < gatherBytes:
-			o.open[f.to] = len(kept)
-			kept, due = append(kept, f), min(due, f.keptUntil)
-		default:
+		if f.bytes != nil {
 			send(f.to, f.bytes)
 			o.recycle(f.bytes)
 			delete(o.open, f.to)
 		}
 	}
-	clear(o.frames[len(kept):])
-	o.frames = kept
-	return due
+	clear(o.frames)
+	o.frames = o.frames[:0]
 }
 
 // MoveTo gives all messages to another outbox of the same node, where they share frames with its own.
@@ -255,12 +219,9 @@ func (o *Outbox) MoveTo(other *Outbox) {
 			o.recycle(f.bytes)
 		}
 	}
-	for _, to := range o.rushed {
-		other.Rush(to)
-	}
 	clear(o.frames)
 	clear(o.open)
-	o.frames, o.rushed = o.frames[:0], o.rushed[:0]
+	o.frames = o.frames[:0]
 	if len(o.riders) > 0 {
 		o.moveRiders(other)
 	}

@@ -58,7 +58,7 @@ func (g *Group) handleAppend(from cluster.NodeID, h Head, m *appendMessage) erro
 	g.take(m)
 	g.reviewDemotion()
 	g.matched = max(g.matched, end)
-	g.node.acknowledge(g, from, g.matched, m.urgent)
+	g.node.acknowledge(g, from, g.matched)
 	if !g.following {
 		g.following = true
 		g.machine.StateChanged()

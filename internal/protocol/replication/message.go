@@ -58,7 +58,7 @@ func readLevel(r *codec.Reader) cluster.Level { return cluster.Level(r.Below(int
 type appendMessage struct {
 	batch
 	commit, trimTo uint64
-	urgent         bool
+	urgent         bool // only format 5 heeds it
 
 	// Of KindJoin only:
 	atBase    bool // the leader has no earlier entries, so a member that lacks the one at prev starts over

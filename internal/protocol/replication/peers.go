@@ -53,6 +53,7 @@ type peers struct {
 	// leastPeak is of the other nodes. Delays that even the best of them has are the cluster's, and no machine's fault.
 	leastPeak time.Duration
 	checkedAt time.Duration
+	slack     time.Duration
 }
 
 type peer struct {
@@ -101,7 +102,7 @@ func (ps *peers) get(id cluster.NodeID) *peer {
 }
 
 func (ps *peers) lateAfter() time.Duration {
-	return min(max(minLate, lateFactor*ps.usual, peakFactor*ps.leastPeak), maxLate)
+	return min(max(minLate+ps.slack, lateFactor*ps.usual, peakFactor*ps.leastPeak), maxLate)
 }
 
 func (p *peer) late() bool { return p.overdue || p.doubted > 0 }

@@ -25,15 +25,13 @@ type post struct {
 	unsynced        []answers
 	spare           []round
 	written, synced disk.Position
-	urgentThrough   disk.Position // the last record with an urgent entry
 }
 
 // answers may be given once the disk is synced through a position.
 type answers struct {
 	round
-	at     disk.Position
-	to     cluster.NodeID
-	urgent bool
+	at disk.Position
+	to cluster.NodeID
 }
 
 // send sends a message that is no round, behind the appends that there are for its peer.
@@ -87,14 +85,12 @@ func (n *Node) closeRecord() {
 		n.record.reset()
 	}
 	for i := len(n.unsynced) - 1; i >= 0 && n.unsynced[i].at == unlogged; i-- {
-		if n.unsynced[i].at = n.written; n.unsynced[i].urgent {
-			n.urgentThrough = n.written
-		}
+		n.unsynced[i].at = n.written
 	}
 }
 
 // acknowledge answers a leader, which may be this node, once all that was logged so far is synced.
-func (n *Node) acknowledge(g *Group, to cluster.NodeID, index uint64, urgent bool) {
+func (n *Node) acknowledge(g *Group, to cluster.NodeID, index uint64) {
 	last := len(n.unsynced) - 1
 	if last < 0 || n.unsynced[last].to != to || n.unsynced[last].at != unlogged || len(n.unsynced[last].bytes) >= messageBytes {
 		next := answers{at: unlogged, to: to}
@@ -105,7 +101,6 @@ func (n *Node) acknowledge(g *Group, to cluster.NodeID, index uint64, urgent boo
 	}
 	a := &n.unsynced[last]
 	a.addAck(n.Tag, g.log.shard, g.promised, ackMessage{index, g.level()})
-	a.urgent = a.urgent || urgent
 }
 
 // Written is the position in the write-ahead log of the last record.
@@ -113,9 +108,6 @@ func (n *Node) Written() disk.Position {
 	n.closeRecord()
 	return n.written
 }
-
-// UrgentThrough is the position in the write-ahead log of the last urgent entry.
-func (n *Node) UrgentThrough() disk.Position { return n.urgentThrough }
 
 // Synced says that the write-ahead log is durable through a position.
 func (n *Node) Synced(through disk.Position) {
@@ -132,9 +124,6 @@ func (n *Node) Post() {
 		if a.to == n.self {
 			_ = n.Receive(a.to, a.bytes) // it has made them itself
 		} else {
-			if a.urgent {
-				n.Rush(a.to)
-			}
 			n.Send(a.to, a.bytes)
 		}
 		if a.reset(); len(n.spare) < spareAnswers {

@@ -63,7 +63,6 @@ func (n *Node) receivePart(from cluster.NodeID, g *Group, p *Part) error {
 	case g != nil && g.placement != nil && p.Ballot.Epoch <= g.epoch:
 		return g.receive(from, p.Head, &r)
 	case p.Kind == KindPing:
-		n.Rush(from)
 		n.send(from, n.appendPing(KindPong, time.Duration(r.Uint())))
 	case p.Kind == KindPong:
 		n.peers.get(from).notePong(time.Duration(r.Uint()), n.Now())

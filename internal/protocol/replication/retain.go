@@ -29,6 +29,6 @@ func (g *Group) Has(index uint64, ballot Ballot) bool { return g.log.has(index, 
 func (g *Group) TellLevel() {
 	if g.followsThisEpoch() {
 		leader, _ := g.Leader()
-		g.node.acknowledge(g, leader, g.matched, false)
+		g.node.acknowledge(g, leader, g.matched)
 	}
 }

@@ -42,7 +42,7 @@ func TestRoundsSplitIntoTheSameMessagesInOrder(t *testing.T) {
 			sent[key] = append(append(sent[key], message...), '|')
 			switch kind {
 			case KindAck:
-				n.acknowledge(&Group{hot: hot{promised: ballot, demotion: new(cluster.Keys), log: log{shard: shard}}}, to, index, false)
+				n.acknowledge(&Group{hot: hot{promised: ballot, demotion: new(cluster.Keys), log: log{shard: shard}}}, to, index)
 			case KindAppend:
 				n.sendPart(n.peers.get(to), shard, &m)
 			default:

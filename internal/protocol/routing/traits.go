@@ -32,7 +32,7 @@ func traitsOf(messages []byte) (all traits) {
 }
 
 func traitsOfOne(message []byte) traits {
-	if len(message) == 0 {
+	if len(message) == 0 || len(message) > 1 && message[0] == peerproto.KindHurry { // it goes whichever way the others do
 		return 0
 	}
 	t := messageTraits(message)

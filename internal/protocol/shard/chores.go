@@ -107,6 +107,9 @@ func (s *Set) doChores() {
 	}
 	over = over || s.runChore(&c.marks) // those that the review has just found
 	took := s.env.Wall().Sub(began)
+	if !over && took < sliceLength/4 { // the other lanes would wake the node again for slices that are as empty
+		took = 0
+	}
 	c.pending, c.sliceEnd, c.restUntil = over, time.Time{}, now+took+min(rests*took, lateTick)
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	// A round of the ferry costs its frames however little it carries. That pays once the mean node has so many commits a second for it.
 	worthFerrying = 60
+	// A larger state costs more in bytes, which the ferry sends three times, than in packets.
+	largestFerriedGrant = 1 << 10
 	// A commit follows another soon if it is accepted within this time of that one. How long each took to come then cancels out.
 	followsSoon = 60 * time.Millisecond
 	// Each tick takes this fraction off the count of patient commits, which is therefore about a second's.
@@ -31,8 +33,12 @@ func (s *Set) tickPatience() {
 }
 
 // adviseWay counts an accepted commit, and says how its host should send others like it.
-func (h *home) adviseWay(c *peerproto.Commit) peerproto.Advice {
-	p, leisurely := &h.set.patience, h.env.Returns.Leisurely(forecast.Type(c.LastType))
+func (h *home) adviseWay(c *peerproto.Commit, lastTouched time.Duration) peerproto.Advice {
+	if !h.env.HasFerry() {
+		return peerproto.NoFerry
+	}
+	h.env.Leisure.Observe(c.Key, forecast.Type(c.LastType), h.env.Now-lastTouched < followsSoon)
+	p, leisurely := &h.set.patience, h.env.Leisure.Leisurely(forecast.Type(c.LastType))
 	if leisurely && c.Deferrable {
 		p.commits++
 	}

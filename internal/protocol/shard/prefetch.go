@@ -23,11 +23,7 @@ func (s *Set) Prefetch(messages [][]byte) {
 		case peerproto.KindAcquire, peerproto.KindCommit:
 			r := codec.NewReader(message[1:])
 			shard := peerproto.ReadRoute(&r).Shard
-			key := r.View()
-			s.expect(shard, key)
-			if message[0] == peerproto.KindCommit {
-				s.env.Returns.Prefetch(key)
-			}
+			s.expect(shard, r.View())
 		}
 	}
 	for i, st := range p.seats {

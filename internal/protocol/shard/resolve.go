@@ -22,7 +22,6 @@ func (h *home) resolve(a asker, m *peerproto.Resolve) {
 		list = list.Add(v.Index, v.ID, packed)
 	}
 	h.propose(&replica.Entry{Op: replica.Resolve, Data: list})
-	h.log.Rush()
 	index := h.replica.End()
 	h.finishErrand(a, func() []byte {
 		answer := peerproto.Resolved{Again: !h.mayShow(index)}

@@ -67,7 +67,7 @@ type scene struct {
 
 func newScene(t *testing.T, seed uint64) *scene {
 	timeouts := cluster.Timeouts{Pending: 5 * time.Second, Retain: 20 * time.Second, RetainIdle: 40 * time.Second}
-	w := sim.New(sim.Options{Seed: seed, Nodes: 5, Shards: 1, Timeouts: timeouts})
+	w := sim.New(sim.Options{Seed: seed, Beat: -1, Nodes: 5, Shards: 1, Timeouts: timeouts})
 	w.SyncTime, w.Net.Jitter = 50*time.Microsecond, time.Microsecond
 	s := &scene{World: w, t: t, names: map[*sim.Node]string{}, versions: map[uint64]string{0: "nothing"}}
 	for _, name := range []string{"a", "b", "c"} {

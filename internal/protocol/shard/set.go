@@ -85,7 +85,8 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 	s := &Set{env: e, disk: &replica.Disk{Disk: d}, report: report}
 	s.logs = replication.NewNode(replication.Config{
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace, PagesOf: replica.PagesOf,
-		Send: e.Out.Send, Unplaced: s.unplaced, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries, Woke: s.woke,
+		Send: e.Out.Send, Unplaced: s.unplaced, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries, Woke: s.woke,
+		ReleaseAt: func(deferrable bool) time.Duration { return e.Beat.ReleaseAt(deferrable) },
 		Witnessed: &e.Witnessed, Share: e.Share, HearsThird: func() bool { return e.HearsThird },
 	})
 	s.listChores()
@@ -248,7 +249,7 @@ func (s *Set) Settle() {
 	s.logs.Post()
 }
 
-// Hurry has all entries sent and synced at the end of this iteration.
+// Hurry says that the deferrable entries are awaited after all.
 func (s *Set) Hurry() { s.logs.Hurry() }
 
 // Flush logs and sends the iteration's entries, unless they may all wait for more.
@@ -257,6 +258,7 @@ func (s *Set) Flush() {
 	s.fireDeadlines()
 	s.doChores()
 	s.advanceCopies()
+	s.logs.SetSlack(s.env.Beat.Slack)
 	s.logs.Flush()
 	s.Settle()
 }

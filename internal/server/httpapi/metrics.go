@@ -163,7 +163,6 @@ func (p page) stats(s *schema.Stats) {
 	p.counter("rove_conflicts_total", "Events refused for reusing an identity.", s.Conflicts)
 	p.counter("rove_births_total", "Monitors that began at this node.", s.Births)
 	p.counter("rove_hops_total", "Monitors that moved to this node.", s.Hops)
-	p.counter("rove_guessed_hops_total", "Hops that used a copy that was sent ahead.", s.GuessedHops)
 	p.counter("rove_refolds_total", "Commits that lost the version check, and were folded again.", s.Refolds)
 	p.counter("rove_commits_total", "Commits accepted as a home.", s.Commits)
 	p.counter("rove_bad_messages_total", "Peer messages refused as malformed or foreign.", s.BadMessages)

@@ -1298,7 +1298,6 @@ components:
         resident: {$ref: "#/components/schemas/Count"}
         births: {$ref: "#/components/schemas/Count"}
         hops: {$ref: "#/components/schemas/Count"}
-        guessed_hops: {$ref: "#/components/schemas/Count"}
         hops_from: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
         refolds: {$ref: "#/components/schemas/Count"}
         commits: {$ref: "#/components/schemas/Count"}

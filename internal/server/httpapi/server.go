@@ -294,5 +294,5 @@ func (s *Server) Close() {
 	s.running.Wait()
 }
 
-// SetLinger is that of ingest.Server.
-func (s *Server) SetLinger(linger time.Duration) { s.ingest.SetLinger(linger) }
+// SetBeat is that of ingest.Server.
+func (s *Server) SetBeat(period time.Duration, at time.Time) { s.ingest.SetBeat(period, at) }

@@ -125,7 +125,7 @@ func (s *Server) describeStats(in *request.Stats) *schema.Stats {
 	return &schema.Stats{
 		EventsAcked: in.EventsAcked, EventsRetried: in.EventsRetried, EventsDropped: s.drops.total.Load(), BrokenOff: s.ingest.BrokenOff(),
 		Conflicts: in.Conflicts, EventsWaiting: in.EventsWaiting, KeysInFlight: in.KeysInFlight, Resident: in.Resident,
-		Births: in.Births, Hops: in.Hops, GuessedHops: in.GuessedHops, HopsFrom: hopsFrom, Refolds: in.Refolds,
+		Births: in.Births, Hops: in.Hops, HopsFrom: hopsFrom, Refolds: in.Refolds,
 		Commits: in.Commits, Homes: in.Homes, Seats: in.Seats, Subscribers: in.Subscribers, VerdictsPublished: published,
 		BadMessages: in.BadMessages, PeerSentBytes: in.PeerSentBytes, Peers: in.Peers, Syncs: in.Syncs, SyncSeconds: in.SyncSeconds,
 	}

@@ -38,13 +38,13 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		s.log.Debug("stream not opened", "from", r.RemoteAddr, "error", err)
 		return
 	}
-	if err := s.serveStream(conn, standing, bearer(r), clientproto.WantsDeciding(r), clientproto.WantsGaps(r)); err != nil {
+	if err := s.serveStream(conn, standing, bearer(r), clientproto.WantsDeciding(r), clientproto.WantsBeat(r)); err != nil {
 		s.log.Warn("stream not opened", "from", r.RemoteAddr, "error", err)
 	}
 }
 
 // serveStream takes over a connection whose client has had its greeting.
-func (s *Server) serveStream(conn *clientproto.Conn, standing *Standing, token string, deciding, gaps bool) error {
+func (s *Server) serveStream(conn *clientproto.Conn, standing *Standing, token string, deciding, beat bool) error {
 	var early []byte
 	if conn.Reader != nil {
 		early, _ = conn.Reader.Peek(conn.Reader.Buffered())
@@ -61,8 +61,8 @@ func (s *Server) serveStream(conn *clientproto.Conn, standing *Standing, token s
 	if !conn.Ages {
 		stream.ListAsOld()
 	}
-	if gaps {
-		stream.UseGaps()
+	if beat {
+		stream.TellBeat()
 	}
 	if !s.spawn(func() { s.attend(stream, token, told) }) {
 		stream.Abort(ingest.ErrStopping)

@@ -187,7 +187,7 @@ func TestStreamEndsAtABadFrame(t *testing.T) {
 		"unknown kind":      {0, 0, 0, 0, 99},
 		"past the limit":    {255, 255, 255, 255, byte(clientproto.Events)},
 		"may not send":      clientproto.AppendFrame(nil, clientproto.Goodbye, nil),
-		"of kind 11":        clientproto.AppendNumber(nil, clientproto.Gap, 5),
+		"of kind 11":        clientproto.AppendNumber(nil, clientproto.Beat, 5),
 		"unknown kind 3":    clientproto.AppendFrame(nil, 3, []byte("short")),
 		"filter of 6 bytes": clientproto.AppendFilter(nil, clientproto.Filter, "parcel", []byte("zzzaaa")),
 		"filter of 7 bytes": clientproto.AppendFilter(nil, clientproto.SplitFilter, "parcel", []byte{1, 5, 0, 0, 0, 0, 0}),

@@ -9,10 +9,10 @@ import (
 func (s frameSink) Detach(b request.Batch, index int) request.Batch {
 	st, old := s.stream, s.frame
 	events := []event.Event{b.Events[index].Clone()}
-	f := &frame{items: []uint64{old.items[index]}, awaited: old.awaited, unanswered: 1, size: 1}
+	f := &frame{items: []uint64{old.items[index]}, awaited: old.awaited, unanswered: 1}
 	st.server.budget.charge(&f.share, eventOverhead+events[0].Size())
 	st.mu.Lock()
-	old.unanswered, old.size = old.unanswered-1, old.size-1
+	old.unanswered--
 	finished := old.unanswered == 0
 	st.held += f.share.amount
 	if finished {
@@ -20,7 +20,6 @@ func (s frameSink) Detach(b request.Batch, index int) request.Batch {
 	}
 	st.mu.Unlock()
 	if finished {
-		st.server.spacing.unanswered.Add(int64(-old.size))
 		st.server.recycleFrame(old)
 	}
 	return request.Batch{Events: events, Sink: frameSink{st, f}}

@@ -23,9 +23,7 @@ type frame struct {
 	backlogged bool     // as its stream was
 	awaited    bool     // its client waits for it, however deferrable
 	unanswered int      // guarded by Stream.mu
-	size       int      // its items
 	arrived    time.Time
-	timed      bool
 }
 
 // frameSink is a frame's request.Sink. It names the stream itself, since the frame may be in use again by the time of Flush.

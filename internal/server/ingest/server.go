@@ -61,7 +61,7 @@ type Server struct {
 	unfinished           *budget
 	unruled              unruledNames
 	stragglers, deferred stragglers
-	spacing              spacing
+	beat                 beat
 
 	seniority seniority
 	skimming  *semaphore.Weighted // by calls of Answers
@@ -82,7 +82,7 @@ func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) 
 		seniority:  seniority{seed: maphash.MakeSeed()},
 		bodyQuota:  &budget{limit: request.FirstSharedQuota + request.FirstSmallQuota, heavyLimit: request.FirstSharedQuota, overdraws: true},
 	}
-	s.stragglers.gap = func() time.Duration { return max(stragglerTime, s.spacing.current()/2) / 2 }
+	s.stragglers.gap, s.beat.began = stragglerTime/2, time.Now()
 	s.sharedQuota.Store(request.FirstSharedQuota)
 	s.freshQuota.Store(request.FirstQuota)
 	return s

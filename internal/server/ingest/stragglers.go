@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
-	"rove.example/rove/internal/model/request"
 )
 
 // stragglerTime bounds how long an answer waits for the rest of its frame.
@@ -14,7 +13,7 @@ const stragglerTime = 20 * time.Millisecond
 // stragglers is streams whose answers are written after a wait.
 type stragglers struct {
 	// gap is the least time between two runs of flush, since each wakes several threads. Without one, the poller's ticks run it.
-	gap     func() time.Duration
+	gap     time.Duration
 	mu      sync.Mutex
 	streams []*Stream
 }
@@ -22,8 +21,8 @@ type stragglers struct {
 func (s *stragglers) add(st *Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.streams = append(s.streams, st); len(s.streams) == 1 && s.gap != nil {
-		time.AfterFunc(s.gap(), s.flush)
+	if s.streams = append(s.streams, st); len(s.streams) == 1 && s.gap > 0 {
+		time.AfterFunc(s.gap, s.flush)
 	}
 }
 
@@ -54,13 +53,11 @@ func (s *stragglers) flush() {
 func (st *Stream) writeLater(f *frame, deferrable bool) {
 	queue, by := &st.server.deferred, f.arrived.Add(limits.DeferAnswers)
 	switch {
-	case st.pace == request.Lagging && st.gap > 0:
-		by = time.Now().Add(keepAliveEvery * 2 / 3) // so it needs no other sign of life
 	case !deferrable && st.waitingIn == &st.server.stragglers && st.unwritten > 1:
 		return
 	case !deferrable:
 		queue = &st.server.stragglers
-		by = time.Now().Add(2 * queue.gap())
+		by = time.Now().Add(stragglerTime)
 	case time.Now().After(by):
 		st.due = true
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +17,8 @@ import (
 const (
 	// recheckEvery is how often a stream that waits for its client, or for its last answers, looks again.
 	recheckEvery = 5 * time.Millisecond
+	// worthAWrite is how many answers are written however deferrable they are, so that a client's window stays open.
+	worthAWrite = 64
 	// LingerTime is how long a stream that is ending waits for its last answers.
 	LingerTime = time.Second
 )
@@ -65,9 +66,7 @@ type Stream struct {
 	waitingIn     *stragglers // the queue that will have its answers written, or nil
 	writeBy       time.Time
 	unwritten     int // answers
-	usesGaps      bool
-	gap, linger   time.Duration // what the client was last told
-	took          time.Duration // about the longest of its latest timed frames
+	knowsBeat     bool
 	pace          request.Pace
 	lifeShownAt   time.Time
 }
@@ -87,8 +86,7 @@ func newStream(s *Server, conn *poll.Conn) *Stream {
 
 // hold counts a frame as held until its items are answered, and returns the first one's number.
 func (st *Stream) hold(f *frame, items int) uint64 {
-	st.server.spacing.unanswered.Add(int64(items))
-	f.size, f.arrived, f.timed = items, time.Now(), st.server.spacing.current() > 0 || rand.N(sampleEvery) == 0
+	f.arrived = time.Now()
 	st.mu.Lock()
 	f.unanswered = items
 	st.held += f.share.amount
@@ -104,14 +102,9 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 	f.unanswered--
 	st.unwritten++
 	finished, deferrable := f.unanswered == 0, st.deferrable && !f.awaited
-	if finished && f.timed {
-		now := time.Now()
-		st.took = max(now.Sub(f.arrived), st.took-st.took/tookDecay)
-		st.server.spacing.sample(f.arrived, now, deferrable)
-	}
 	if finished {
 		st.held -= f.share.amount
-		st.due = st.due || !deferrable && (st.gap == 0 || st.held == 0 && !st.deferrable || st.unwritten >= worthAWrite)
+		st.due = st.due || !deferrable || st.unwritten >= worthAWrite
 	}
 	if !st.due {
 		st.writeLater(f, deferrable)
@@ -123,7 +116,6 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 	if result == clientproto.Acked {
 		st.server.alive.acked.Store(true)
 	}
-	st.server.spacing.unanswered.Add(int64(-f.size))
 	st.server.recycleFrame(f)
 }
 
@@ -155,16 +147,12 @@ func (st *Stream) flush() {
 	defer st.mu.Unlock()
 	if st.due && !st.answers.Empty() {
 		st.out, st.unwritten = st.answers.Take(st.out), 0
-		if st.pace == request.Prompt {
-			st.took = quickAnswer + minGap // with no gap at all, its client would take the node for a late one
-		}
 		// This spares a write of its own. A node that has only just been frozen must not say it, or its clients would sit the next freeze out.
 		if st.pace != request.Usual && st.server.overloaded() {
 			st.out, st.lifeShownAt = clientproto.AppendFrame(st.out, clientproto.Answers, nil), time.Now()
 		}
-		gap, linger := st.server.spacing.gapAfter(st.took), time.Duration(st.server.spacing.linger.Load())
-		if st.usesGaps && (gap != st.gap || linger != st.linger) {
-			st.out, st.gap, st.linger = clientproto.AppendGap(st.out, gap, linger), gap, linger
+		if st.knowsBeat {
+			st.out = st.server.beat.append(st.out)
 		}
 		st.conn.Write(nil, st.out)
 	}

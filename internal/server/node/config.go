@@ -15,6 +15,7 @@ import (
 	"time"
 	"unicode"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/base/memory"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
@@ -25,6 +26,9 @@ const (
 	minSeeds     = 3
 	maxZoneBytes = 128
 )
+
+// NoBeat has events taken in as they come.
+const NoBeat = -1
 
 // Config is everything that a node is started with. Zero values take the defaults.
 type Config struct {
@@ -47,7 +51,8 @@ type Config struct {
 	Stays    bool // and vote as freely as a node that does
 	Shards   int  // counts only when a cluster is founded
 
-	Lanes int // by default, as the cores suggest
+	Lanes int           // by default, as the cores suggest
+	Beat  time.Duration // or NoBeat
 
 	PendingTimeout, Retain, RetainIdle time.Duration
 	Memory                             memory.Budget
@@ -62,6 +67,7 @@ func (c *Config) fillDefaults() {
 		c.Advertise = nameAmong(c.Seeds, c.Listen)
 	}
 	c.Shards = cmp.Or(c.Shards, cluster.DefaultShards)
+	c.Beat = cmp.Or(c.Beat, limits.Beat)
 	c.Lanes = cmp.Or(c.Lanes, defaultLanes())
 	c.PendingTimeout = min(cmp.Or(c.PendingTimeout, 30*time.Second), cluster.MaxTimeout)
 	c.Retain = min(cmp.Or(c.Retain, 24*time.Hour), cluster.MaxTimeout)
@@ -100,6 +106,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--shards must be from 1 to %d", cluster.MaxShards)
 	case c.Lanes < 1 || c.Lanes > env.MaxLanes:
 		return fmt.Errorf("--lanes must be from 1 to %d", env.MaxLanes)
+	case c.Beat != NoBeat && (c.Beat < limits.ShortestBeat || c.Beat > limits.LongestBeat):
+		return fmt.Errorf("--beat must be 0, or from %v to %v", limits.ShortestBeat, limits.LongestBeat)
 	case c.PendingTimeout < 0 || c.Retain < 0 || c.RetainIdle < 0:
 		return errors.New("--pending-timeout, --retain and --retain-idle must be positive")
 	case c.Memory != 0 && c.Memory < memory.Least:

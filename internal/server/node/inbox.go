@@ -36,11 +36,8 @@ func (in *inbox) addBatch(b request.Batch) bool {
 	return open
 }
 
-// noteSynced is for a caller after whom an iteration follows anyway.
-func (in *inbox) noteSynced(through disk.Position) { in.synced.Store(uint64(through)) }
-
 func (in *inbox) addSynced(through disk.Position) {
-	in.noteSynced(through)
+	in.synced.Store(uint64(through))
 	in.poller.Wake()
 }
 

@@ -26,16 +26,18 @@ func (n *node) loop(ctx context.Context) error {
 	n.core.Enter().UseBackground(slow)
 	spilled := spill.New(n.cfg.Dir)
 	n.core.Enter().UseShelves(func() host.Shelf { return spilled.Region() })
-	n.sync = func() { n.store.Sync(n.inbox.noteSynced) }
 	begin := func() { slow.iterationBegan = time.Now() }
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
 	dedicated := runtime.GOMAXPROCS(0) > 2
 	spare := runtime.GOMAXPROCS(0) >= processors && runtime.NumCPU() >= spareCores
 	waking := new(waking)
 	end := func(tick bool) error { return n.endIteration(tick, waking) }
-	return n.poller.Run(ctx, poll.Loop{
-		Begin: begin, End: end, Tick: env.TickEvery, Dedicated: dedicated, Spare: spare, Pace: n.core.Peek().Pace, Rest: n.core.Peek().Rest, Idle: n.core.Peek().Idle,
-	})
+	return n.poller.Run(ctx, poll.Loop{Begin: begin, End: end, Tick: env.TickEvery, Dedicated: dedicated, Spare: spare, Pause: n.pause})
+}
+
+func (n *node) pause(began time.Time) (rest, due time.Duration) {
+	p, now := n.core.Peek().Pause(began.Sub(n.began)), time.Since(n.began)
+	return p.Rest - now, p.Due - now
 }
 
 // send is silent once the disk has failed. A block that could not be read looks like no
@@ -99,6 +101,8 @@ func (n *node) endIteration(tick bool, waking *waking) error {
 		n.detours.Store(n.core.Peek().Router().Detours() > 0)
 		n.store.Pace(n.core.Peek().Strain())
 		n.reviewLanes()
+		period, at := n.core.Peek().NextBeat()
+		n.tellBeat(period, n.began.Add(at))
 	}
 	if tick && n.spread { // a tick is a meeting
 		n.checkpoint()
@@ -106,7 +110,7 @@ func (n *node) endIteration(tick bool, waking *waking) error {
 	if n.inbox.fetched.Load() != 0 {
 		n.core.Peek().Fetched(n.inbox.fetched.Swap(0))
 	}
-	n.core.Enter().Flush(n.startSync)
+	n.core.Enter().Flush(n.store.Flush)
 	if !n.spread {
 		n.checkpoint()
 	}
@@ -122,14 +126,5 @@ func (n *node) checkpoint() {
 	if n.store.WantsCheckpoint() {
 		n.core.Enter().PrepareCheckpoint()
 		n.store.Checkpoint()
-	}
-}
-
-// startSync spares two wake-ups, unless the loop is strained: the goroutine that has the records syncs them, and then answers for them.
-func (n *node) startSync() {
-	if !n.poller.MayStepOut() {
-		n.store.Flush()
-	} else if n.store.Gather() {
-		n.poller.StepOut(n.sync)
 	}
 }

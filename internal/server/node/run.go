@@ -54,7 +54,8 @@ type node struct {
 	inbox   inbox
 	asks    asks
 	copies  sync.Map // of backups, from id to *shardCopy
-	sync    func()   // of the WAL, as a task for the poller
+
+	tellBeat func(period time.Duration, at time.Time) // to the clients
 
 	runner    runner
 	spreading spreading
@@ -74,7 +75,6 @@ type node struct {
 	admitted    time.Time
 	settled     bool // the shards were in order once, or settleTime has passed
 	health      health
-	lingering   lingering
 	complain    rate.Sometimes
 }
 
@@ -202,7 +202,7 @@ func run(ctx context.Context, cfg Config) error {
 		Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting, Loader: &n.loader, Listen: cfg.HTTP,
 	})
-	n.lingering.tell = handler.SetLinger
+	n.tellBeat = handler.SetBeat
 	defer drainRings(&cfg, listener.Addr().(*net.TCPAddr), handler)()
 	server := &http.Server{
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes, ConnState: meterHeaders(),
@@ -308,7 +308,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 		return fmt.Errorf("--listen: %w", err)
 	}
 	n.core, err = core.NewTimed(core.Config{
-		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Stays: cfg.Stays, Shards: cluster.RoundShards(cfg.Shards),
+		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Stays: cfg.Stays, Beat: max(cfg.Beat, 0), Shards: cluster.RoundShards(cfg.Shards),
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Progress: n.peers.Progress, Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,

@@ -59,7 +59,6 @@ func (n *node) checkHealth() {
 	if n.health.alone { // as of the last round, so the one that ends it counts too
 		n.core.Enter().NoteUnready()
 	}
-	n.lingering.review(core.EventsAcked(), core.EventsFerried())
 	s := symptoms{view: core.View(), self: core.Control().Self(), syncWait: core.SyncWait(), acked: core.EventsAcked(), noRoom: n.store.WaitsForRoom()}
 	for _, peer := range n.health.round(s) {
 		if n.health.unanswered[peer] > 1 { // an idle node has no other cause to look for a detour

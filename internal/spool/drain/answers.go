@@ -35,10 +35,8 @@ func (l *link) readAnswers() error {
 			}
 			l.drainer.pace.deciding.Store(types)
 			continue
-		case clientproto.Gap:
-			if err := l.takeGap(payload); err != nil {
-				return err
-			}
+		case clientproto.Beat:
+			l.drainer.pace.beat.Hear(payload, l.drainer.now())
 			continue
 		case clientproto.Questions:
 			if err := l.takeQuestions(payload); err != nil {
@@ -71,22 +69,6 @@ func (l *link) readAnswers() error {
 			done = nil
 		}
 	}
-}
-
-// takeGap follows a node that has become saturated, or has caught up.
-func (l *link) takeGap(payload []byte) error {
-	gap, linger, err := clientproto.ReadGap(payload)
-	if err != nil {
-		return fmt.Errorf("read the gap: %w", err)
-	}
-	now := l.drainer.now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if gap != l.askedGap { // events that waited under the old one are not late
-		l.excusedUntil = max(l.excusedUntil, now)
-	}
-	l.askedGap, l.askedLinger = gap, linger
-	return nil
 }
 
 // match takes the answered items out of the window, and appends to done those that need no resending.

@@ -16,10 +16,8 @@ const (
 	idleAfter = 3 * time.Millisecond
 	// gapsInAnswer is how many batches are sent in the time that a node takes to answer one.
 	gapsInAnswer = 8
-	// fullBatch is how many items are worth a write, whatever gap a node has asked for.
-	fullBatch = 64
-	// No event lingers while more than this fraction of the buffer is in use.
-	lingerShare = 8
+	// A writer is in a hurry once more than this fraction of its buffer is in use.
+	hurryShare = 8
 	// So many items pay for one look of the drainer's that finds none.
 	itemsForAPoll = 2
 )
@@ -54,29 +52,6 @@ func (p *batchInterval) gap() time.Duration {
 	return min(max(min(p.took[0], p.took[1])/gapsInAnswer, minGap), maxGap)
 }
 
-// fillTime tells how long the writer takes to emit a full batch.
-type fillTime struct {
-	took, since time.Duration
-	items       int
-}
-
-// note takes the count of a look at the ring.
-func (f *fillTime) note(found int, now time.Duration) {
-	f.items += found
-	if f.items >= fullBatch {
-		*f = fillTime{took: (now - f.since) * fullBatch / time.Duration(f.items), since: now}
-	}
-}
-
-// useOf returns how much of a gap is of use: none if items come further apart, and no more than fills a batch.
-func (f *fillTime) useOf(gap, now time.Duration) time.Duration {
-	took := max(f.took, now-f.since)
-	if gap*fullBatch < took {
-		return 0
-	}
-	return min(gap, took)
-}
-
 // pollCredit says whether items come so often that the drainer had better set its own timer. That spares Emit
 // the waking of a thread, for which a busy machine may take the caller's processor. It counts items in credit.
 type pollCredit int
@@ -98,28 +73,19 @@ type pace struct {
 	armed     atomic.Bool  // the timer is set
 	flushing  atomic.Bool  // somebody waits for answers
 	nextBatch atomic.Int64 // the earliest time to read the ring again
-	linger    atomic.Int64 // how long events that decide nothing wait for others, or 0 for as long as the gap
-	rushed    atomic.Bool  // the drainer was woken for an event that can decide something
-	nextRush  atomic.Int64 // the earliest time to do that again
+	nextCut   atomic.Int64 // and for an event that can decide something to cut the user's Linger short
+	onBeat    atomic.Bool  // nobody waits, and the node knows that
+	beat      clientproto.Metronome
 	deciding  atomic.Pointer[clientproto.TypeSet]
-}
-
-// allowLinger takes up a node's offer, unless someone waits for answers, or the user has chosen a wait.
-func (s *Drainer) allowLinger(offered time.Duration, deferrable bool) {
-	if !deferrable || s.config.Linger != 0 || !s.config.Alerts {
-		offered = 0
-	}
-	if linger := &s.pace.linger; linger.Load() != int64(offered) {
-		linger.Store(int64(offered))
-	}
 }
 
 // Alert has the drainer look in time at a new event of a type, with which so many bytes of the ring are in use.
 func (s *Drainer) Alert(eventType string, used uint64) {
-	lingers := s.pace.linger.Load() != 0
-	switch urgent := s.pace.deciding.Load().Has(eventType) || lingers && used > uint64(s.config.Buffer/lingerShare); {
-	case urgent && s.rush():
-	case urgent && lingers: // its timer is far off
+	switch p := &s.pace; {
+	case used > uint64(s.config.Buffer/hurryShare) && p.onBeat.CompareAndSwap(true, false): // its timer may be far off
+		s.Wake()
+	case s.config.Linger > 0 && p.deciding.Load().Has(eventType) && s.now() >= time.Duration(p.nextCut.Load()):
+		p.nextCut.Store(int64(s.now() + s.config.Linger))
 		s.Wake()
 	default:
 		s.Arm()
@@ -131,17 +97,6 @@ func (s *Drainer) Arm() {
 	if !s.pace.armed.Load() && !s.pace.armed.Swap(true) {
 		s.timer.Reset(s.linger())
 	}
-}
-
-// rush has the drainer look now, and reports whether it will. It does that once in a gap at most, so a busy writer still has batches.
-func (s *Drainer) rush() bool {
-	p := &s.pace
-	if p.rushed.Load() || s.now() < time.Duration(p.nextRush.Load()) {
-		return false
-	}
-	p.rushed.Store(true)
-	s.Wake()
-	return true
 }
 
 // Wake has the drainer look now, whatever becomes of its timer.
@@ -168,14 +123,22 @@ func (s *Drainer) sleep(ctx context.Context) {
 	}
 }
 
+// untilBeat returns how long the ring's next events wait, if they go on the beat.
+func (s *Drainer) untilBeat() (wait time.Duration, ok bool) {
+	if !s.pace.onBeat.Load() || s.config.Linger != 0 {
+		return 0, false
+	}
+	return s.pace.beat.Wait(s.now())
+}
+
 // linger returns how long the first event of a batch waits.
 func (s *Drainer) linger() time.Duration {
 	if s.config.Linger > minGap && s.pace.flushing.Load() {
 		return minGap
 	} else if s.config.Linger != 0 {
 		return s.config.Linger
-	} else if offered := s.pace.linger.Load(); offered != 0 && !s.pace.flushing.Load() {
-		return time.Duration(offered)
+	} else if wait, ok := s.untilBeat(); ok {
+		return wait
 	}
 	wait := time.Duration(s.pace.nextBatch.Load()) - s.now()
 	if wait < -idleAfter {

@@ -61,18 +61,3 @@ func TestTheDrainerLooksUnaskedOnlyWhileItemsPayForIt(t *testing.T) {
 		}
 	}
 }
-
-func TestAnAskedGapIsKeptOnlyAsFarAsItFillsBatches(t *testing.T) {
-	const ms = time.Millisecond
-	for perSecond, want := range map[int]time.Duration{10: 0, 100: 50 * ms, 6400: 10 * ms} {
-		var f fillTime
-		var now time.Duration
-		for range 5*fullBatch + 1 {
-			now += time.Second / time.Duration(perSecond)
-			f.note(1, now)
-		}
-		if got := f.useOf(50*ms, now); got != want {
-			t.Errorf("at %d events a second the gap is %v, want %v", perSecond, got, want)
-		}
-	}
-}

@@ -85,9 +85,8 @@ type Config struct {
 	Nodes []Node
 	// Memory bounds the bytes of the records that are read and have no answer.
 	Memory int
-	// Linger is as the Go library's option. Alerts says that the writer names each event's type, so that a node's offer to linger can be taken up.
+	// Linger is as the Go library's option.
 	Linger time.Duration
-	Alerts bool
 }
 
 // Stats counts what is not in a ring.Progress.
@@ -115,7 +114,6 @@ type Drainer struct {
 	urgent      bool  // somebody waits, or the buffer is filling
 	ids         []event.ID
 	pollCredit  pollCredit
-	fillTime    fillTime
 	claimed     *link // where questions come
 	claimedUpTo int
 	timeout     time.Duration
@@ -211,7 +209,7 @@ func (s *Drainer) rest(ctx context.Context, rounds int) {
 	case <-time.After(pause/2 + rand.N(pause/2)):
 	case <-ctx.Done():
 	}
-	s.collect(minGap)
+	s.collect(minGap, false)
 	now := s.now()
 	for _, q := range [...]*queue{&s.stalled, &s.backlog} {
 		for it := q.head; it != nil; it = it.next {

@@ -89,9 +89,9 @@ func (l *link) lateAt() (at time.Duration, owed bool) {
 		return 0, false
 	}
 	since := max(l.sent[i].sentAt, l.excusedUntil)
-	if l.askedGap > 0 {
-		since += gathering
-	} else if l.deferrable {
+	limit := l.drainer.answerTimes.limit()
+	if l.deferrable {
+		limit = max(limit, minLate+l.drainer.pace.beat.Period())
 		since += gathering
 		for ; i < uint64(len(l.sent)); i++ {
 			if l.awaited(l.base+i, l.sent[i]) {
@@ -99,7 +99,7 @@ func (l *link) lateAt() (at time.Duration, owed bool) {
 			}
 		}
 	}
-	return since + l.drainer.answerTimes.limit(), true
+	return since + limit, true
 }
 
 // awaited reports whether the node was told to answer an item promptly, whatever its deferral. The caller holds mu.

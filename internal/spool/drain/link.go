@@ -56,8 +56,6 @@ type link struct {
 	named         bool            // the node knows whose ring this is
 	rolls         []roll
 	batchInterval batchInterval
-	askedGap      time.Duration // by a saturated node
-	askedLinger   time.Duration // by one where most events wait for company anyway
 	lateness
 
 	watch      *time.Timer
@@ -177,10 +175,9 @@ func (l *link) requeue() {
 // write sends all that the window has room for.
 func (l *link) write() error {
 	l.mu.Lock()
-	gap := max(l.batchInterval.gap(), l.drainer.fillTime.useOf(l.askedGap, l.drainer.now()))
-	l.drainer.allowLinger(l.askedLinger, l.deferrable)
+	gap, patient := l.batchInterval.gap(), l.mayDefer()
 	l.mu.Unlock()
-	l.drainer.collect(gap)
+	l.drainer.collect(gap, patient)
 	buffer := buffers.Get().(*[]byte)
 	defer recycleBuffer(buffer)
 	for {
@@ -223,7 +220,7 @@ func (l *link) batch(b []byte) []byte {
 	b = l.appendHeard(l.appendName(b))
 	frame, clocked := -1, !l.conn.Ages // where the open Events frame starts
 	// Only a prompt answer shows that no second node is needed. The other events stay deferrable, in frames of their own.
-	marking, marked := len(s.config.Nodes) > 1 && l.askedGap == 0 && l.mayDefer(), false
+	marking, marked := len(s.config.Nodes) > 1 && l.mayDefer() || s.config.WantsAcks, false
 	for len(b) < batchBytes && l.inFlight < s.config.Window {
 		from := &s.backlog
 		if !s.stalled.empty() && stalledShare*len(l.stalledItems) < s.config.Window {
@@ -250,7 +247,7 @@ func (l *link) batch(b []byte) []byte {
 			if !clocked {
 				b, clocked = clientproto.AppendNumber(b, clientproto.Clock, uint64(time.Since(l.opened).Milliseconds())), true
 			}
-			if awaited := marking && it.decides; frame < 0 || awaited != marked {
+			if awaited := marking && (it.decides || s.config.WantsAcks); frame < 0 || awaited != marked {
 				marked = awaited
 				if awaited {
 					b = clientproto.AppendFrame(b, clientproto.Awaited, nil)
@@ -305,7 +302,7 @@ func (l *link) appendEvent(b []byte, it *item, now time.Duration) []byte {
 // mayDefer reports whether nothing waits for answers. The caller holds mu.
 func (l *link) mayDefer() bool {
 	o := &l.drainer.config
-	return !l.drainer.urgent && !l.waiting && !o.WantsAcks && l.inFlight < min(deferrableItems, o.Window/4)
+	return !l.drainer.urgent && !l.waiting && o.Linger >= 0 && l.inFlight < min(deferrableItems, o.Window/4)
 }
 
 // appendDeferrable lets the node gather answers while nothing waits for them. A process with

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// A buffer under leastOnBeat might fill within one beat.
+	leastOnBeat = 4 << 20
 	// readAhead is how many items are read before a link takes them.
 	readAhead = 2048
 	// clockSlack is how far a record's time may be ahead of its writer's clock as the drainer knows it.
@@ -28,28 +30,30 @@ var (
 	errSkipped = errors.New("some of the ring's records are damaged or missing")
 )
 
-// collect moves the ring's new records to the backlog. The next batch is due after the gap.
-func (s *Drainer) collect(gap time.Duration) {
+// collect moves the ring's new records to the backlog. The next batch is due on the beat if the link is patient, and otherwise after the gap.
+func (s *Drainer) collect(gap time.Duration, patient bool) {
 	p := &s.pace
-	s.urgent = p.flushing.Load() || s.unread || s.liveBytes() > s.config.Buffer/8
+	s.urgent = p.flushing.Load() || s.unread || s.liveBytes() > s.config.Buffer/hurryShare
 	if s.urgent {
 		gap = minGap
 	}
-	if p.rushed.Load() {
-		p.nextRush.Store(int64(s.now() + max(gap, s.config.Linger)))
-		p.rushed.Store(false)
-	}
 	count := s.readRing()
-	s.fillTime.note(count, s.now())
-	if s.config.Linger == 0 && p.linger.Load() == 0 && s.pollCredit.again(count, gap) {
+	p.onBeat.Store(patient && !s.urgent && !s.unread && s.config.Buffer >= leastOnBeat)
+	wait, onBeat := s.untilBeat()
+	if onBeat {
+		gap = p.beat.Period()
+	} else {
+		wait = gap
+	}
+	if s.config.Linger == 0 && s.pollCredit.again(count, gap) {
 		p.armed.Store(true)
-		s.timer.Reset(gap)
+		s.timer.Reset(wait)
 	} else {
 		p.armed.Store(false) // whatever the next look misses sets the timer again
 		s.ring.Sleep()
 		count += s.readRing()
 	}
-	if count > 0 {
+	if count > 0 && !onBeat {
 		p.nextBatch.Store(int64(s.now() + gap))
 	}
 	s.compact()

@@ -52,7 +52,7 @@ func (b *Bell) Ring() {
 func (b *Bell) Wait() (err error) {
 	thread.Yield()
 	if b.state.CompareAndSwap(quiet, awaited) {
-		_, err = b.out.Read(b.heard[:])
+		err = thread.Read(b.out.Fd(), b.heard[:])
 	}
 	b.state.Store(quiet)
 	return err

@@ -8,7 +8,7 @@ import (
 )
 
 func TestSilentConnectionDelaysItsAcknowledgementsAgain(t *testing.T) {
-	p, _ := runPair(t, time.Millisecond, func(*Poller, bool) error { return nil })
+	p := run(t, Loop{Tick: time.Millisecond})
 	l, client := serveOn(t, p, "")
 	for range 2 {
 		if err := unix.SetsockoptInt(l.conn.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1); err != nil {

@@ -50,9 +50,7 @@ func TestAGuestServesOnEitherThreadAndEndsWithItsHost(t *testing.T) {
 }
 
 func TestAGuestWantsAThreadOnlyWhereThatShortensWaits(t *testing.T) {
-	var pace time.Duration
 	g := guest{Poller: &Poller{}, host: &Poller{}}
-	g.host.Pace = func() time.Duration { return pace }
 	for _, c := range []struct {
 		name            string
 		spare, apart    bool
@@ -71,7 +69,7 @@ func TestAGuestWantsAThreadOnlyWhereThatShortensWaits(t *testing.T) {
 		{"a lull in that", true, false, 90, 20, 0, 1, false},
 		{"its end", true, false, 80, 20, 0, 2 * slowWindows, true},
 	} {
-		g.host.Spare, pace = c.spare, c.pace
+		g.host.Spare, g.host.stride = c.spare, c.pace
 		g.apart.Store(c.apart)
 		var got bool
 		for range c.windows {

@@ -1,42 +1,60 @@
 package poll
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
 
-func TestAPollerRestsOnlyUnderStrainOrWhenAsked(t *testing.T) {
-	var asked, now time.Duration
-	s := schedule{Loop: Loop{Pace: func() time.Duration { return asked }}, windowAt: busyWindow}
-	for i, window := range []struct {
-		inputs             int
-		share, asked, want time.Duration
-	}{
-		{busyInputs, 60, 0, 0},
-		{busyInputs, 80, 0, strainedPace},
-		{busyInputs, 60, 0, strainedPace},
-		{busyInputs, 60, time.Second, time.Second},
-		{busyInputs, 50, 0, 0},
-		{busyInputs, 50, time.Microsecond, time.Microsecond},
-		{busyInputs - 1, 100, time.Second, 0},
-	} {
-		now += busyWindow
-		s.inputs, s.worked, asked = window.inputs, busyWindow*window.share/100, window.asked
-		s.endWindow(now)
-		if got := s.pace(); got != window.want {
-			t.Errorf("after window %d the pace is %v, want %v", i, got, window.want)
-		}
+// run runs a poller that keeps its processor, as a node's does.
+func run(t *testing.T, loop Loop) *Poller {
+	t.Helper()
+	p, err := New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	loop.Dedicated = true
+	go func() { _ = p.Run(t.Context(), loop) }()
+	return p
+}
+
+func TestNothingIsReadDuringARest(t *testing.T) {
+	const rest, exchanges = 3 * time.Millisecond, 20
+	p := run(t, Loop{Tick: time.Hour, Pause: func(time.Time) (_, _ time.Duration) { return rest, time.Hour }})
+	_, client := serveOn(t, p, "")
+	began := time.Now()
+	for range exchanges + 1 {
+		exchange(t, client, "one\n", "one\n")
+	}
+	if took := time.Since(began); took < exchanges*rest {
+		t.Errorf("%d iterations took only %v", exchanges, took)
 	}
 }
 
-func TestAStrainedPollerStaysOnItsThread(t *testing.T) {
-	p := Poller{pair: &pair{}, schedule: schedule{windowAt: busyWindow, worked: busyWindow}}
-	p.endWindow(busyWindow)
-	if p.MayStepOut() {
-		t.Error("under strain it may step out")
+func TestAnIterationBeginsWhenItIsDue(t *testing.T) {
+	began := make(chan bool, 1)
+	run(t, Loop{Tick: time.Hour, Pause: func(time.Time) (_, _ time.Duration) {
+		select {
+		case began <- true:
+		default:
+		}
+		return 0, 2 * longestHold
+	}})
+	for range 3 {
+		<-began
 	}
-	p.endWindow(2 * busyWindow)
-	if !p.MayStepOut() {
-		t.Error("after a quiet window it may not step out")
+}
+
+func TestNoWakeUpIsLost(t *testing.T) {
+	p := run(t, Loop{Tick: time.Hour})
+	var posters sync.WaitGroup
+	for range 4 {
+		posters.Go(func() {
+			for done, i := make(chan bool, 1), 0; i < 2000; i++ {
+				p.Post(func() { done <- true })
+				<-done
+			}
+		})
 	}
+	posters.Wait()
 }

@@ -16,6 +16,7 @@ type watcher struct {
 	raw    syscall.RawConn
 	events [512]unix.EpollEvent
 	ready  []readiness
+	coarse bool // the kernel waits only for whole milliseconds, as before Linux 5.11
 }
 
 func newWatcher() (*watcher, error) {
@@ -48,18 +49,27 @@ func (w *watcher) share() (err error) {
 }
 
 // rawWait does not tell the scheduler. An interrupted wait is an empty one.
-func (w *watcher) rawWait(milliseconds int) int {
+func (w *watcher) rawWait(limit time.Duration) int {
+	if limit > 0 && !w.coarse {
+		length := unix.NsecToTimespec(int64(limit))
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(w.fd),
+			uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), uintptr(unsafe.Pointer(&length)), 0, 0)
+		if errno == 0 {
+			return int(count)
+		}
+		w.coarse, limit = errno != unix.EINTR, 0
+	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.fd),
-		uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), uintptr(milliseconds), 0, 0)
+		uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), uintptr(milliseconds(limit)), 0, 0)
 	if errno != 0 {
 		return 0
 	}
 	return int(count)
 }
 
-func (w *watcher) park(milliseconds int) (n int) {
+func (w *watcher) park(limit time.Duration) (n int) {
 	// Each error means that the time is up.
-	_ = w.file.SetReadDeadline(time.Now().Add(time.Duration(milliseconds) * time.Millisecond))
+	_ = w.file.SetReadDeadline(time.Now().Add(limit))
 	_ = w.raw.Read(func(uintptr) bool {
 		n = w.rawWait(0)
 		return n > 0
@@ -87,15 +97,15 @@ func (w *watcher) set(fd int, old, want interest) error {
 	return unix.EpollCtl(w.fd, op, fd, &event)
 }
 
-func (w *watcher) wait(milliseconds int, dedicated bool) []readiness {
+func (w *watcher) wait(limit time.Duration, dedicated bool) []readiness {
 	var n int
 	switch {
-	case dedicated || milliseconds == 0:
-		n = w.rawWait(milliseconds)
+	case dedicated || limit == 0:
+		n = w.rawWait(limit)
 	case w.file != nil:
-		n = w.park(milliseconds)
+		n = w.park(limit)
 	default:
-		n, _ = unix.EpollWait(w.fd, w.events[:], milliseconds) // an interrupted wait is an empty iteration
+		n, _ = unix.EpollWait(w.fd, w.events[:], milliseconds(limit)) // an interrupted wait is an empty iteration
 	}
 	w.ready = w.ready[:0]
 	for _, e := range w.events[:max(n, 0)] {

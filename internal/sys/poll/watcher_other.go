@@ -31,7 +31,7 @@ func (w *watcher) set(fd int, _, want interest) error {
 	return nil
 }
 
-func (w *watcher) wait(milliseconds int, _ bool) []readiness {
+func (w *watcher) wait(limit time.Duration, _ bool) []readiness {
 	w.fds, w.ready = w.fds[:0], w.ready[:0]
 	for fd, want := range w.wanted {
 		entry := unix.PollFd{Fd: int32(fd)}
@@ -43,7 +43,7 @@ func (w *watcher) wait(milliseconds int, _ bool) []readiness {
 		}
 		w.fds = append(w.fds, entry)
 	}
-	_, _ = unix.Poll(w.fds, milliseconds) // an interrupted wait is an empty iteration
+	_, _ = unix.Poll(w.fds, milliseconds(limit)) // an interrupted wait is an empty iteration
 	for _, entry := range w.fds {
 		if entry.Revents != 0 {
 			w.ready = append(w.ready, readiness{int(entry.Fd), readable | writable})

@@ -1,8 +1,9 @@
 package thread
 
 import (
+	"strconv"
 	"syscall"
-	_ "unsafe" // for go:linkname
+	"unsafe"
 )
 
 //go:linkname enterBlockingCall runtime.entersyscallblock
@@ -11,14 +12,48 @@ func enterBlockingCall()
 //go:linkname exitCall runtime.exitsyscall
 func exitCall()
 
-// Block makes a system call that is likely to take long, and gives the processor up first.
+// block makes a system call that is likely to take long, and gives the processor up first.
 // The stack must not grow in between, and an argument may point only into the heap.
 //
 //go:nosplit
 //go:norace
-func Block(call, a1, a2, a3, a4 uintptr) (uintptr, syscall.Errno) {
+func block(call, a1, a2, a3, a4 uintptr) (uintptr, syscall.Errno) {
 	enterBlockingCall()
 	result, _, errno := syscall.RawSyscall6(call, a1, a2, a3, a4, 0, 0)
 	exitCall()
 	return result, errno
+}
+
+// Read waits for some bytes of a descriptor that blocks. They must lie in the heap.
+func Read(fd uintptr, b []byte) error {
+	for {
+		if _, errno := block(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), 0); errno != syscall.EINTR {
+			return errorOf(errno)
+		}
+	}
+}
+
+// WriteAt writes bytes that lie in the heap to a file, and reports whether it took them all.
+func WriteAt(fd uintptr, b []byte, offset int64) bool {
+	if strconv.IntSize < 64 { // the offset would take two arguments
+		return false
+	}
+	n, errno := block(syscall.SYS_PWRITE64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), uintptr(offset))
+	return errno == 0 && int(n) == len(b)
+}
+
+// SyncData waits until a file's bytes are on its disk.
+func SyncData(fd uintptr) error {
+	for {
+		if _, errno := block(syscall.SYS_FDATASYNC, fd, 0, 0, 0); errno != syscall.EINTR {
+			return errorOf(errno)
+		}
+	}
+}
+
+func errorOf(errno syscall.Errno) error {
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }

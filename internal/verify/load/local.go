@@ -42,7 +42,7 @@ type localStream struct {
 	unanswered map[uint64]localEvent // by item
 	nextItem   uint64
 	deciding   *clientproto.TypeSet
-	linger     time.Duration
+	beat       clientproto.Metronome
 	deferrable bool
 	timer      *time.Timer
 }
@@ -79,9 +79,10 @@ func (d *localDriver) emit(item kestrel.Item, due time.Duration) {
 func (s *localStream) add(e localEvent, deferrable bool) {
 	s.mu.Lock()
 	s.unsent, s.deferrable = append(s.unsent, e), s.deferrable || deferrable
-	lingers := s.linger > 0 && !s.deciding.Has(e.kind)
+	wait, lingers := s.beat.Wait(s.now())
+	lingers = lingers && s.deferrable
 	if lingers && len(s.unsent) == 1 {
-		s.timer.Reset(s.linger)
+		s.timer.Reset(wait)
 	}
 	s.mu.Unlock()
 	if !lingers {
@@ -151,7 +152,7 @@ func (s *localStream) switchTo(conn *clientproto.Conn) {
 		s.unsent = append(s.unsent, s.unanswered[item])
 	}
 	clear(s.unanswered)
-	s.conn, s.nextItem, s.linger = conn, 0, 0
+	s.conn, s.nextItem = conn, 0
 }
 
 func (s *localStream) take(kind clientproto.Kind, payload []byte) (err error) {
@@ -160,8 +161,8 @@ func (s *localStream) take(kind clientproto.Kind, payload []byte) (err error) {
 	switch kind {
 	case clientproto.Deciding:
 		s.deciding, err = clientproto.ReadDeciding(payload)
-	case clientproto.Gap:
-		_, s.linger, err = clientproto.ReadGap(payload)
+	case clientproto.Beat:
+		s.beat.Hear(payload, s.now())
 	case clientproto.Answers:
 		err = s.takeAnswers(payload)
 	default:

@@ -44,6 +44,7 @@ func (w *World) start(m *machine, from image) *process {
 	}
 	p.node = replication.NewNode(replication.Config{
 		Tag: logTag, Disk: p.disk, Saved: 1, Pages: 2, PagesOf: func(shard int) disk.Space { return disk.Space(3 + shard) },
+		ReleaseAt: w.releaseAt,
 		Send: func(to cluster.NodeID, body []byte) {
 			w.network = append(w.network, message{m.id, to, slices.Clone(body)})
 		},

@@ -299,3 +299,11 @@ func (w *World) restart(nodes, replaced nodeSet, from func(*process) image) {
 		w.processes[i].learn()
 	}
 }
+
+// releaseAt keeps deferrable entries back for a while.
+func (w *World) releaseAt(deferrable bool) time.Duration {
+	if deferrable {
+		return w.now + 30*time.Millisecond
+	}
+	return 0
+}

@@ -23,7 +23,7 @@ type busyPair struct {
 	sentAt         map[string]time.Duration
 	seen           map[instance]bool
 	worst          time.Duration   // from an event to its verdict
-	carriers       map[*Node]*Node // the latest that each node has sent a bundle to, among those without shards
+	carriers       map[*Node]*Node // the one that each node has sent most bundles to, among those without shards
 }
 
 func newBusyPair(t *testing.T, seed uint64, holders int) *busyPair {
@@ -44,9 +44,12 @@ func newBusyPair(t *testing.T, seed uint64, holders int) *busyPair {
 		}
 		p.seen[instanceOf(v)], p.worst = true, max(p.worst, p.Now-p.sentAt[v.Key])
 	}
+	bundles := map[[2]*Node]int{}
 	p.Net.Blocked = func(from, to *Node, frame []byte) bool {
 		if frame[0] == peerproto.Routed && !to.holds && to != p.host && to != p.follower {
-			p.carriers[from] = to
+			if bundles[[2]*Node{from, to}]++; bundles[[2]*Node{from, to}] >= bundles[[2]*Node{from, p.carriers[from]}] {
+				p.carriers[from] = to
+			}
 		}
 		return false
 	}

@@ -24,6 +24,7 @@ func ferryStage(t *testing.T) (s *stage, x, y *Node) {
 	for _, host := range []*Node{x, y} {
 		s.ack(host, ev(host.Name, "a", "p", 1), ev(host.Name, "b", "p", 2))
 	}
+	s.missBeat()
 	return s, x, y
 }
 
@@ -112,7 +113,7 @@ func TestTheFerryRunsOnlyWhereItPays(t *testing.T) {
 			trial.Skew = new(0.0)
 			c.change(&trial)
 			f, frames := runTrial(t, trial)
-			if bundles := bundlesInARound(&f); c.runs != (bundles > 0.1) || c.runs && frames > 1.7 || f.Latency(0.99) > 15*ms {
+			if bundles := bundlesInARound(&f); c.runs != (bundles > 0.1) || c.runs && frames > 1.7 || f.Latency(0.99) > limits.Beat+15*ms {
 				t.Errorf("a node sent %.2f bundles in a round", bundles)
 			}
 		})
@@ -160,7 +161,7 @@ func TestASickCarrierLeavesVerdictsPrompt(t *testing.T) {
 					return false
 				}
 			}
-			if f, frames := runTrial(t, trial); f.Latency(0.99) > 10*ms || f.Latency(1) > 20*ms || frames > 2.5 || f.Late+f.Missed == 0 {
+			if f, frames := runTrial(t, trial); f.Latency(0.99) > limits.Beat+10*ms || f.Latency(1) > limits.Beat+20*ms || frames > 2.5 || f.Late+f.Missed == 0 {
 				t.Error("a limit is missed, or the ferry met no fault")
 			}
 		})

@@ -126,6 +126,9 @@ func costOfLanes(t *testing.T, lanes int, spread bool, gap time.Duration) (frame
 	s := stageWithLanes(t, lanes)
 	s.spreadAll(spread)
 	s.Deferrable, s.Pace = 1, Pace{Every: time.Millisecond, Above: 3000}
+	if gap < time.Millisecond { // lanes spread only for a backlog, which is off the beat
+		s.Deferrable = 0
+	}
 	count := func(sign float64) {
 		for _, n := range s.Nodes {
 			frames, syncs = frames+sign*float64(n.Frames-n.ControlFrames), syncs+sign*float64(n.Syncs)

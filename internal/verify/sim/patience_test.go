@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
 )
@@ -13,8 +14,14 @@ import (
 func patientStage(t *testing.T) *stage {
 	t.Helper()
 	s := newStage(t, 5, 1)
-	s.Deferrable, s.SyncTime = 1, 20*time.Microsecond
+	s.missBeat()
 	return s
+}
+
+// missBeat runs until a wave is over. The events that follow are deferrable, and too old to wait for another beat.
+func (s *stage) missBeat() {
+	s.Deferrable, s.Lingered, s.SyncTime = 1, 2*limits.Beat, 20*time.Microsecond
+	s.Run(2*limits.Beat + 13*ms - s.Nodes[0].Core.Now()%limits.Beat)
 }
 
 func (s *stage) wantAnswered(after time.Duration, want bool, answers ...*answer) {
@@ -66,7 +73,7 @@ func TestNobodyWaitsForADeferrableCommit(t *testing.T) {
 
 func TestPatientHomeStillSyncsForOthers(t *testing.T) {
 	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 12, Timeouts: Timeouts}))
-	s.Deferrable, s.SyncTime = 1, 20*time.Microsecond
+	s.missBeat()
 	for i := range 12 { // every home has some to keep back
 		s.submit(s.home, ev(fmt.Sprint("deferrable", i), "a", "p", 1))
 	}

@@ -37,8 +37,8 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults"}, stops: "no deadline is due at a home that rests",
 	},
 	{
-		name: "the-wal-is-not-synced", file: "storage/store/syncer.go",
-		old: "if err := file.sync(); err != nil {", with: "if PLANTED { } else if err := file.sync(); err != nil {",
+		name: "the-wal-is-not-synced", file: "storage/store/blockfile.go",
+		old: "return f.sync()", with: "if PLANTED { return nil }; return f.sync()",
 		tests: []string{"TestRandomFaultsOnFiles"},
 	},
 	{

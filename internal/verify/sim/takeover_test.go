@@ -140,7 +140,7 @@ func TestVerdictDoesNotWaitForADeferrableCommitAtAStalledHome(t *testing.T) {
 	s := watchedStage(t, 7)
 	x, y := s.outsider(), s.spares[0]
 	r := s.follow(y)
-	s.Deferrable = 1
+	s.missBeat()
 	first := s.submit(x, ev("k", "a", "s", 1))
 	s.wantAnswered(3*ms, false, first)
 	s.home.Pause(true)

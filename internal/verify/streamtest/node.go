@@ -124,17 +124,12 @@ func (n *Node) ShowLife() {
 	}
 }
 
-// AskForGap tells the open streams to leave so long between their writes.
-func (n *Node) AskForGap(gap time.Duration) { n.sendGap(gap, 0) }
-
-// OfferLinger lets the open streams keep events back for so long.
-func (n *Node) OfferLinger(linger time.Duration) { n.sendGap(0, linger) }
-
-func (n *Node) sendGap(gap, linger time.Duration) {
+// TellBeat tells the open streams of a beat, which is next due after a wait.
+func (n *Node) TellBeat(period, wait time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, conn := range n.conns {
-		_, _ = conn.Write(clientproto.AppendGap(nil, gap, linger)) // a broken stream needs none
+		_, _ = conn.Write(clientproto.AppendBeat(nil, period, wait)) // a broken stream needs none
 	}
 }
 

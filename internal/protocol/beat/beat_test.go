@@ -1,0 +1,85 @@
+package beat
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+)
+
+const ms = time.Millisecond
+
+// The invariants of the package hold whatever the period, the round trips, the inputs and the leaps of the clock.
+func TestRandomUse(t *testing.T) {
+	stepped := 0
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		upTo := func(most time.Duration) time.Duration { return time.Duration(r.Int64N(int64(most))) }
+		period := []time.Duration{0, limits.Beat, limits.ShortestBeat + upTo(limits.LongestBeat-limits.ShortestBeat)}[seed%3]
+		b, now, farthest := New(period), upTo(time.Hour), []time.Duration{ms, 4 * ms, 150 * ms}[r.IntN(3)]
+		hurriedAt := -time.Hour
+		for range 2000 {
+			began := now
+			switch now += upTo(2 * ms); r.IntN(200) {
+			case 0:
+				now += upTo(time.Second)
+			case 1:
+				b.Hurry(now, Haste(r.IntN(3)))
+				hurriedAt = now
+			case 2, 3, 4, 5, 6, 7, 8, 9:
+				b.Tick(now, upTo(farthest))
+			default:
+				b.NoteInput(now)
+			}
+			age, m, p := upTo(2*limits.LongestBeat), b.At(now), b.After(began, now, 0)
+			if b.Stepping(now) {
+				stepped++
+			}
+			switch held := b.Admission(now, age) - now; {
+			case held < 0 || held > 0 && age+held > period+max(b.wave(), limits.BeatLead):
+				t.Fatalf("seed %d: an event of age %v is held for %v", seed, age, held)
+			case now < hurriedAt+period && (m.AppendAt > now || m.DeferredAt > now || m.SyncAt > now || p.Rest > now+leastStride):
+				t.Fatalf("seed %d: a sender waits at %v, and the node has %+v and %+v", seed, now, m, p)
+			case p.Rest-now > max(b.step, leastStride, limits.BeatLead+grain) || p.Due < p.Rest:
+				t.Fatalf("seed %d: with steps of %v the pause at %v is %+v", seed, b.step, now, p)
+			case max(m.AppendAt, m.SyncAt) > now+b.wave() || m.DeferredAt > now+limits.LongestDeferral || b.wave() > period:
+				t.Fatalf("seed %d: with steps of %v the moment at %v is %+v", seed, b.step, now, m)
+			}
+		}
+	}
+	if stepped < 10_000 {
+		t.Errorf("only %d iterations were in step", stepped)
+	}
+}
+
+func TestHasteIsPassedOnTwice(t *testing.T) {
+	nodes := [4]Beat{New(limits.Beat), New(limits.Beat), New(limits.Beat), New(limits.Beat)}
+	nodes[0].Hurry(time.Second, Own)
+	for i := range 3 {
+		if haste, ok := nodes[i].Tells(time.Second); ok {
+			nodes[i+1].Hurry(time.Second, haste)
+		}
+	}
+	if !nodes[2].hurried(time.Second) || nodes[3].hurried(time.Second) || nodes[2].hurried(time.Second+limits.Beat) {
+		t.Error("only the sender's node, a home and its member should be off the beat, and only for one")
+	}
+}
+
+func TestStepsFollowTheShortestRecentRoundTrip(t *testing.T) {
+	b, now := New(limits.Beat), time.Minute
+	for _, c := range []struct{ trip, lasts, want time.Duration }{
+		{ms / 5, 5 * time.Second, 3 * ms / 2},
+		{50 * ms, time.Second, 3 * ms / 2}, // a hiccup
+		{ms, 5 * time.Second, 5 * ms / 2},
+		{70 * ms, 5 * time.Second, 0},
+		{ms / 5, limits.Tick, 3 * ms / 2},
+	} {
+		for end := now + c.lasts; now < end; now += limits.Tick {
+			b.Tick(now, c.trip)
+		}
+		if b.Step() != c.want {
+			t.Errorf("after %v with round trips of %v a step is %v, want %v", c.lasts, c.trip, b.Step(), c.want)
+		}
+	}
+}
