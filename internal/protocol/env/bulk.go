@@ -79,6 +79,15 @@ func (e *Env) RepeatDelay(to cluster.NodeID) time.Duration { return withRest(e.Q
 // AppealDelay is the same for an appeal, since a takeover would only add to a full link's queue. The queue on a cut link delays none.
 func (e *Env) AppealDelay(to cluster.NodeID) time.Duration { return withRest(e.QueueTimes[to].Moving) }
 
+// OwnDelay is how long frames wait for the network whichever node they are for. One slow link does not count.
+func (e *Env) OwnDelay() (delay time.Duration) {
+	var longest time.Duration
+	for _, q := range e.QueueTimes {
+		longest, delay = max(longest, q.Moving), max(delay, min(longest, q.Moving))
+	}
+	return withRest(delay)
+}
+
 func withRest(queued time.Duration) time.Duration { return queued + min(restTimes*queued, longestRest) }
 
 // Congested reports whether a node's answers may be late because of bulk that this one has sent it.

@@ -258,7 +258,7 @@ func (s *Set) Flush() {
 	s.fireDeadlines()
 	s.doChores()
 	s.advanceCopies()
-	s.logs.SetSlack(s.env.Beat.Slack)
+	s.logs.SetSlack(s.env.Beat.Slack + s.env.OwnDelay()) // entries for spares would only add to a queue of its own
 	s.logs.Flush()
 	s.Settle()
 }
