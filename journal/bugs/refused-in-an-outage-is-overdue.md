@@ -14,7 +14,8 @@
 - Reporting every refusal slowed an overloaded cluster. Now only those of a stalled shard count.
 
 **Cost.** After such an outage, a shard's timeouts fire up to 4 s later than before. The start of a flood looks like a stall, so the simulated flood of `TestOverloadedClusterRunsAtItsCapacity` takes 7% longer on five nodes.
-A node that restarts forgets its refusals (`TestADeadlineWaitsForARefusalAtANodeThatHasRestarted`). No fix was tried.
+A node that restarts forgets its refusals (`TestADeadlineWaitsForARefusalAtANodeThatHasRestarted`). So the others now hold the keys that the last rounds named for one lease after any restart.
+That test failed in 3 of 40 random streams before, and in none of 80 since.
 
 **Test.** Three cases of `TestADeadlineWaitsForEventsThatWereRefusedInAnOutage` failed without the fix.
 

@@ -19,13 +19,16 @@ func without(kinds, others []Unnamed) []Unnamed {
 
 // Hearing returns a stored connector once one of its processes has announced itself, at a Unix time, for the first time or again.
 // Processes with different files may run side by side, so a type goes only when none has claimed it for a while.
-// A first announcement does end at once what the operator has taken back: all types, or the wildcard.
+// A first announcement does end at once what the operator has taken back: all types, or the wildcard. With no list of Feeds, it ends those too.
 func (c Connector) Hearing(said Connector, again bool, now uint64) Connector {
 	if c.Name == "" || !again {
 		c.Name, c.Log, c.Ordered, c.Tracked = said.Name, said.Log, said.Ordered, said.Tracked
 		c.Unnamed = slices.DeleteFunc(slices.Clone(c.Unnamed), func(u Unnamed) bool {
 			return len(said.Unnamed) == 0 || u.Type == AnyType && !slices.Contains(said.Unnamed, u)
 		})
+	}
+	if c.Feeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Feeds, said.Feeds)))); said.Feeds == nil && !again {
+		c.Feeds = nil
 	}
 	c.Unnamed = slices.Concat(c.Unnamed, without(said.Unnamed, c.Unnamed))
 	unsaid := without(c.Unnamed, said.Unnamed)
@@ -41,9 +44,9 @@ func (c Connector) Hearing(said Connector, again bool, now uint64) Connector {
 	return c
 }
 
-// SparesLike reports whether two connectors are about to drop the same types.
-func (c Connector) SparesLike(other Connector) bool {
-	return c.SpareSince == other.SpareSince && slices.Equal(c.Spare, other.Spare)
+// NotesLike reports whether two connectors are the same in what the rules do not depend on.
+func (c Connector) NotesLike(other Connector) bool {
+	return c.SpareSince == other.SpareSince && slices.Equal(c.Spare, other.Spare) && slices.Equal(c.Feeds, other.Feeds)
 }
 
 // Covers reports whether c has all of another's types.

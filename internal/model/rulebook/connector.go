@@ -1,6 +1,7 @@
 package rulebook
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ type Connector struct {
 	RemadeAt uint64 `json:"remade_at,omitempty" proto:"5"`
 	// Tracked says that the cluster has kept its cursors from its first start on.
 	Tracked bool `json:"tracked,omitempty" proto:"166"`
+	// Feeds lists the entities of which a database has had events, whatever their types. The rules do not depend on it.
+	Feeds []string `json:"feeds,omitzero" proto:"610"`
 	// Spare lists those of Unnamed that no process has claimed since a Unix time.
 	Spare      []Unnamed `json:"-" proto:"167"`
 	SpareSince uint64    `json:"-" proto:"168"`
@@ -51,6 +54,25 @@ func (c Connector) Topic() string { return c.Log[:max(len(c.Log)-logEnd, 0)] }
 func (c Connector) MayLog(entity string) bool {
 	return c.Log != "" && (len(c.Unnamed) == 0 || slices.ContainsFunc(c.Unnamed, func(u Unnamed) bool { return u.Entity == entity }))
 }
+
+// MayHold is MayLog for events of any kind.
+func (c Connector) MayHold(entity string) bool {
+	return c.MayLog(entity) || slices.Contains(c.Feeds, entity)
+}
+
+// Store is the name under which a database's relays or a topic's connectors answer the roll call, and "" for any other.
+func (c Connector) Store() string {
+	if i := strings.LastIndexByte(c.Name, '@'); i >= 0 && c.Log != "" {
+		return KafkaStore(c.Name[:i])
+	}
+	if strings.HasPrefix(c.Name, "db.") {
+		return "?" + c.Name + "/"
+	}
+	return ""
+}
+
+// KafkaStore is the Store of a source with a name.
+func KafkaStore(source string) string { return fmt.Sprintf("?kafka/%.200s", source) }
 
 // Orders reports whether a source belongs to a log whose events name each other.
 func (c Connector) Orders(source string) bool {
@@ -83,6 +105,9 @@ func ConnectedBy(source string) (topic string, ok bool) {
 func (c Connector) Size() int {
 	const overhead = 8
 	size := len(c.Name) + len(c.Log) + overhead
+	for _, entity := range c.Feeds {
+		size += len(entity) + overhead
+	}
 	for _, u := range c.Unnamed {
 		size += len(u.Entity) + len(u.Type) + overhead
 	}

@@ -20,7 +20,7 @@ func (h *home) keyThrough(key string, due time.Duration) time.Duration {
 	if view.Format < cluster.SixthFormat || !slices.ContainsFunc(view.Connectors, func(c rulebook.Connector) bool { return c.MayLog(entity) }) {
 		return through
 	}
-	heard := max(h.env.Watermarks.Heard(key).Through, h.env.Now-logWait)
+	heard := max(h.env.Watermarks.SendersHeard(key), h.env.Now-logWait)
 	if heard < due {
 		h.env.Watermarks.WantHeard(due)
 	}

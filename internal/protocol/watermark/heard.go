@@ -25,12 +25,16 @@ type roll struct {
 	// missing has the digests of senders that their nodes can't reach, and found those that another node has taken over.
 	missing, found []uint64
 	lost           []cluster.Span
+	proofs         map[uint64]time.Duration // see stores.go
 }
 
 func (r *roll) merge(other *roll) {
 	r.heard, r.wanted = min(r.heard, other.heard), max(r.wanted, other.wanted)
 	r.missing, r.found = append(r.missing, other.missing...), append(r.found, other.found...)
 	r.lost = withSpans(r.lost, other.lost...)
+	for digest, through := range other.proofs {
+		r.prove(digest, through)
+	}
 }
 
 // shorten keeps other names in each round, so that all get their turn.
@@ -44,11 +48,12 @@ func (r *roll) shorten(round time.Duration) {
 }
 
 func (r *roll) append(b []byte) []byte {
-	if r.heard == 0 && r.wanted == 0 && len(r.missing)+len(r.found)+len(r.lost) == 0 {
+	if r.heard == 0 && r.wanted == 0 && len(r.missing)+len(r.found)+len(r.lost)+len(r.proofs) == 0 {
 		return b
 	}
 	b = peerproto.AppendTime(peerproto.AppendTime(b, r.heard), r.wanted)
-	return appendSpans(codec.AppendList(codec.AppendList(b, r.missing, codec.Fixed64), r.found, codec.Fixed64), r.lost)
+	b = appendSpans(codec.AppendList(codec.AppendList(b, r.missing, codec.Fixed64), r.found, codec.Fixed64), r.lost)
+	return appendMap(b, r.proofs, appendDigestTime)
 }
 
 func (r *roll) read(in *codec.Reader) {
@@ -56,6 +61,9 @@ func (r *roll) read(in *codec.Reader) {
 		r.heard, r.wanted = peerproto.ReadTime(in), peerproto.ReadTime(in)
 		r.missing, r.found = codec.ReadList(in, (*codec.Reader).Fixed64), codec.ReadList(in, (*codec.Reader).Fixed64)
 		r.lost = readSpans(in)
+		for range in.Count() {
+			r.prove(in.Fixed64(), peerproto.ReadTime(in))
+		}
 	}
 }
 
@@ -106,8 +114,12 @@ type heardNode struct {
 
 // Heard says who may still hold events of a key.
 func (n *Node) Heard(key string) cluster.Heard {
-	through := min(n.hearing.through-clockDrift, n.OfShard(n.standing.shardOf(keyDigest(key))), n.OfKey(key))
-	return cluster.Heard{Through: max(through, 0), Lost: n.hearing.lost}
+	return cluster.Heard{Through: max(min(n.SendersHeard(key), n.storesThrough(key)-clockDrift), 0), Lost: n.hearing.lost}
+}
+
+// SendersHeard is the time through which a key has been heard, but for the stores whose senders are given up.
+func (n *Node) SendersHeard(key string) time.Duration {
+	return min(n.hearing.through-clockDrift, n.OfShard(n.standing.shardOf(keyDigest(key))), n.OfKey(key))
 }
 
 // WantHeard has everybody asked for their events from before a time. Lanes may call it at the same time.

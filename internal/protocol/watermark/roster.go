@@ -28,6 +28,7 @@ type sender struct {
 	digest uint64
 	lines  []line
 	heard  time.Duration // all that it had by then has its answer
+	proved time.Duration // that, with no exemption
 	// seen is when it last showed life, and calm the standing's hearing when it last did so or owed nothing.
 	seen, calm time.Duration
 	sought     time.Duration // when another node asked for it, or 0
@@ -134,7 +135,7 @@ func (n *Node) SenderHeard(stream request.RollStream, number uint64, now time.Du
 	for i := range s.lines { // any of them speaks for the whole store
 		s.lines[i].owes = false
 	}
-	if s.heard = max(s.heard, through); s.sought != 0 && through >= s.sought.Truncate(time.Millisecond) {
+	if s.heard, s.proved = max(s.heard, through), max(s.proved, through); s.sought != 0 && through >= s.sought.Truncate(time.Millisecond) {
 		s.sought, n.roster.found = 0, append(n.roster.found, s)
 	}
 }
@@ -171,6 +172,7 @@ func (n *Node) speakForSenders(w *Word, m Moment) {
 		n.hearing.lose(0, m.Now, m.View.Timeouts.Pending)
 	}
 	w.roll = roll{heard: m.Now, wanted: n.hearing.wanted, lost: n.hearing.lost}
+	n.speakForStores(&w.roll)
 	for _, s := range r.senders {
 		if !s.excused {
 			w.roll.heard = min(w.roll.heard, s.heard)
@@ -211,7 +213,7 @@ func (n *Node) reviewSenders(m Moment, w *Word) {
 	for _, s := range slices.Clone(r.senders) {
 		if n.outlasts(m, s) {
 			r.forget(s)
-		} else if s.heard < wanted || s.sought != 0 {
+		} else if s.heard < wanted || s.sought != 0 || s.proved < wanted && n.isStore(s) {
 			s.callRoll(wanted, m.Now)
 		}
 	}

@@ -186,10 +186,11 @@ func (w *Word) append(b []byte, on leg) []byte {
 	b = appendMap(b, w.shards, func(b []byte, shard int, since time.Duration) []byte {
 		return peerproto.AppendTime(codec.Uint(b, shard), since)
 	})
-	b = appendMap(b, w.keys, func(b []byte, key uint64, since time.Duration) []byte {
-		return peerproto.AppendTime(codec.Fixed64(b, key), since)
-	})
-	return w.roll.append(b)
+	return w.roll.append(appendMap(b, w.keys, appendDigestTime))
+}
+
+func appendDigestTime(b []byte, digest uint64, t time.Duration) []byte {
+	return peerproto.AppendTime(codec.Fixed64(b, digest), t)
 }
 
 func appendMap[K cmp.Ordered, V any](b []byte, m map[K]V, appendEntry func([]byte, K, V) []byte) []byte {

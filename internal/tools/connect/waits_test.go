@@ -1,7 +1,6 @@
 package connect_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -301,12 +300,14 @@ func TestDoubtTowardsATopicDoesNotSettleWhileItsConnectorStaysDown(t *testing.T)
 	if !settles("gift", "1", "2", "3", "4", "5") {
 		t.Fatal("the connector holds up the doubt of an entity that it does not feed")
 	}
-	var broken error
 	produce(t, kafka.Client(), step("A", 1), step("B", 1), step("C", 1))
 	if settles("parcel", "A", "B", "C") {
-		broken = errors.New("a parcel is violated while its first step lies in the topic")
+		t.Fatal("a parcel is violated while its first step lies in the topic")
 	}
-	known.Bug(t, broken, "is violated")
+	connecttest.Start(t, stepsOf(kafka, "order: log"), cluster.URLs()...)
+	if !settles("parcel", "D", "E", "F", "G", "H") {
+		t.Error("no doubt settles though the connector is back")
+	}
 }
 
 // The killed connector's partition waits for its session's end, and its cursor is from when the entity had no rules.

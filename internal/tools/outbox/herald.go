@@ -2,6 +2,8 @@ package outbox
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/event"
@@ -10,8 +12,12 @@ import (
 	"rove.example/rove/internal/tools/apiclient"
 )
 
+// These keep rows with made-up entities from filling the view.
+const maxFeeds, maxFeedBytes = 256, 128
+
 // herald is the loop that tells the cluster the types in rove.unsealed, as a connector tells its own.
 // A rule that seeks one of those then doubts the past of any event that is not the database's.
+// It also names the entities of all rows, whose doubt then waits for the database.
 type herald struct {
 	worker
 	api  *apiclient.Client
@@ -19,6 +25,8 @@ type herald struct {
 	// recorded has the types that the events' loop has lately found in the table, or put there.
 	recorded   map[rulebook.Unnamed]bool
 	recordedAt time.Time
+	// feeds is sorted. Only the events' loop replaces it.
+	feeds atomic.Pointer[[]string]
 }
 
 func newHerald(config Config) (*herald, error) {
@@ -27,7 +35,9 @@ func newHerald(config Config) (*herald, error) {
 		return nil, err
 	}
 	api, err := apiclient.New(config.Cluster)
-	return &herald{worker: w, api: api, news: make(chan struct{}, 1)}, err
+	h := &herald{worker: w, api: api, news: make(chan struct{}, 1)}
+	h.feeds.Store(&[]string{})
+	return h, err
 }
 
 // record adds the types of unsealed rows to the table, before those can be deleted. The events' loop calls it with its own connection.
@@ -38,6 +48,7 @@ func (h *herald) record(ctx context.Context, t *table, rows []row) error {
 	var parser event.Parser
 	var entities, types []string
 	for i := range rows {
+		h.noteEntity(rows[i].Entity)
 		var e event.Event
 		if !rows[i].isUnsealed() || parser.Parse(rows[i].Line, &e) != nil {
 			continue
@@ -56,11 +67,23 @@ func (h *herald) record(ctx context.Context, t *table, rows []row) error {
 		clear(h.recorded)
 		return err
 	}
+	h.wake()
+	return nil
+}
+
+func (h *herald) noteEntity(entity string) {
+	feeds := *h.feeds.Load()
+	if i, known := slices.BinarySearch(feeds, entity); !known && len(feeds) < maxFeeds && len(entity) <= maxFeedBytes {
+		h.feeds.Store(new(slices.Insert(slices.Clone(feeds), i, entity)))
+		h.wake()
+	}
+}
+
+func (h *herald) wake() {
 	select {
 	case h.news <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 // serve runs until ctx ends. It repeats itself, since a cluster may be made anew.
@@ -70,9 +93,9 @@ func (h *herald) serve(ctx context.Context) {
 	defer tick.Stop()
 	for silent := false; ctx.Err() == nil; {
 		c, err := h.table.asConnector(ctx)
-		if empty := len(c.Unnamed) == 0; err == nil && (!empty || !silent) {
-			_, err = h.api.Announce(ctx, schema.Announcement{Connector: c, Again: !empty})
-			silent = empty && err == nil
+		if c.Feeds = *h.feeds.Load(); err == nil && (len(c.Unnamed)+len(c.Feeds) > 0 || !silent) {
+			_, err = h.api.Announce(ctx, schema.Announcement{Connector: c, Again: len(c.Unnamed) > 0})
+			silent = len(c.Unnamed)+len(c.Feeds) == 0 && err == nil
 		}
 		if err != nil && ctx.Err() == nil {
 			h.warn("the cluster may not know which events have no flow", "cause", err)
@@ -85,7 +108,7 @@ func (h *herald) serve(ctx context.Context) {
 	}
 }
 
-// asConnector returns what the cluster is to know of the database. With no types that is only a name, which removes it.
+// asConnector returns what the cluster is to know of the database. With no types it takes back all that it had.
 func (t *table) asConnector(ctx context.Context) (c rulebook.Connector, err error) {
 	var log []struct{ Prefix string }
 	if err := t.run(ctx, into(&log, `SELECT rove.log()`), into(&c.Unnamed, `SELECT DISTINCT entity, type FROM rove.relay_unsealed ORDER BY 1, 2`)); err != nil {

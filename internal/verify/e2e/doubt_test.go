@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -281,4 +282,34 @@ func TestDoubtWaitsForARelayThatLags(t *testing.T) {
 	b.want(quickly, "late", nil)
 	b.must(relay.Signal(syscall.SIGCONT))
 	b.want(quickly, "late", map[string]int{"no-overdraft satisfied settled": 1, "not-frozen unordered": 2})
+}
+
+func TestDoubtDoesNotSettleWhileARelayStaysDown(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "")
+	b := openBank(t, local.Options{Args: []string{"--pending-timeout=3s"}})
+	relay, service := db.Relay(b.URLs()...), b.service("front", 1)
+	freeze := func(key string) {
+		ctx, tx, err := service.Begin(client.Fork(t.Context()), db.DB, nil)
+		b.must(err)
+		b.must(errors.Join(tx.Emit(ctx, quickly, key, "frozen"), tx.Commit()))
+	}
+	freeze("first")
+	b.eventually("the database is listed", func() bool {
+		response, err := http.Get(b.Nodes[0].URL + "/v1/connectors") //nolint:noctx // the nodes end with the test
+		b.must(err)
+		listed, err := io.ReadAll(response.Body)
+		return errors.Join(err, response.Body.Close()) == nil && bytes.Contains(listed, []byte(quickly))
+	})
+	b.must(relay.Kill())
+	b.eventually("the relay is given up", func() bool {
+		return slices.ContainsFunc(b.Nodes, func(n *local.Node) bool { return strings.Contains(n.LogTail(), "a sender has vanished") })
+	})
+	freeze("late")
+	b.debitAfter502(service, quickly, "late")
+	b.want(quickly, "late", map[string]int{"no-overdraft unsure": 1, "not-frozen unsure": 1})
+	db.Relay(b.URLs()...)
+	b.eventually("the relay has caught up", func() bool { return db.Count("rove.outbox") == 0 })
+	b.debitAfter502(service, quickly, "later")
+	b.want(quickly, "later", map[string]int{"no-overdraft satisfied settled": 1, "not-frozen satisfied settled": 1})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -129,6 +131,56 @@ func callRolls(seed uint64) error {
 
 func TestRandomFaultsLeaveNoEventBehindARollCall(t *testing.T) {
 	eachSeed(t, max(1, *seeds/10), callRolls)
+}
+
+func (w *World) announce(connector rulebook.Connector) bool {
+	stored := false
+	w.AnyReady().Do(func(c *core.Core) { c.Control().Announce(connector, func(_ uint64, err error) { stored = err == nil }) })
+	return w.RunUntil(time.Minute, func() bool { return stored })
+}
+
+// The store goes on filling while its sender is away, which is mostly for longer than any node waits for a sender.
+func TestRandomFaultsLeaveNoEventInAListedStore(t *testing.T) {
+	eachSeed(t, max(1, *seeds/30), func(seed uint64) error {
+		w := New(Options{Seed: seed, Nodes: 3 + int(seed%3), Shards: 4, Timeouts: Timeouts, Log: seedLog()})
+		database := rulebook.Connector{Name: "db.0123abcd", Feeds: []string{Entity}}
+		if err := w.Found(raceRules); err != nil || !w.announce(database) {
+			return errors.Join(err, errors.New("the database is not listed"))
+		}
+		s := &troubledSender{Sender: w.NewSender(database.Store(), w.AnyReady())}
+		ask := func() *asking {
+			return w.askAll(nil, func(a *asking) {
+				if a.hearing == cluster.AllHeard && s.Holds() > 0 && s.emitted[s.held[0].number] < a.began {
+					w.Failf("all are heard past %v, while the store has an event from %v", a.began, s.emitted[s.held[0].number])
+				}
+			})
+		}
+		w.Run(time.Second)
+		s.Leave()
+		s.Cut = true
+		away := w.Between(Timeouts.Pending/2, 2*Timeouts.Pending)
+		for range 20 {
+			w.After(w.Between(0, away), func() {
+				s.emitted = append(s.emitted, w.Now)
+				s.Emit(ev("k", "x", "s", uint64(len(s.emitted))))
+				w.After(ms, func() { ask() })
+			})
+		}
+		w.After(away, func() { s.Cut = false })
+		w.Run(max(away-w.Between(0, faultSpan), 0))
+		(&storm{world: w, keepsDisks: true}).blow()
+		w.Run(Timeouts.Pending + faultSpan)
+		if seed%2 == 0 { // it is gone for good, and the operator says so
+			s.Kill()
+			w.Run(Timeouts.Pending + 5*time.Second)
+			w.announce(rulebook.Connector{Name: database.Name})
+		}
+		last := ask()
+		if w.Run(5 * time.Second); last.hearing != cluster.AllHeard {
+			w.Failf("a later time is %v", last.hearing)
+		}
+		return w.Err()
+	})
 }
 
 // rollStage has a sender at a node with no shard.

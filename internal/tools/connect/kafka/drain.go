@@ -3,17 +3,17 @@ package kafka
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/connect/delivery"
 )
 
 // Store implements delivery.Writer. The topic has the events, so all of a group's connectors are one store, and none finishes it.
 func (s *Source) Store() (name string, endsWithProcess bool) {
-	return fmt.Sprintf("?kafka/%.200s", s.Name()), false
+	return rulebook.KafkaStore(s.Name()), false
 }
 
 // Drain implements delivery.Writer. It goes by the cluster's cursors, so it holds whoever reads each partition, also across a rebalance.
