@@ -245,12 +245,23 @@ func TestAKeyWithManyRowsWaitsForNoCopyOfThem(t *testing.T) {
 	s.wantMonitor(s.AnyReady(), "k", request.Live, sources+1)
 }
 
-// ackMany sends the home so many events, a few hundred at a time.
+// ackMany sends the home so many events, a few hundred at a time, each until it is acknowledged.
 func (s *stage) ackMany(events int, nth func(int) event.Event) {
 	s.t.Helper()
+	acked := 0
+	var send func(e event.Event)
+	send = func(e event.Event) {
+		s.home.Submit(e, func(r request.Result) {
+			if r == request.Retry {
+				send(e)
+			} else if r == request.Acked {
+				acked++
+			}
+		})
+	}
 	for n := range events {
-		if sent := s.submit(s.home, nth(n)); n%200 == 199 || n == events-1 {
-			s.expect(sent, request.Acked)
+		if send(nth(n)); n%200 == 199 || n == events-1 {
+			s.await(time.Minute, "the events are acknowledged", func() bool { return acked == n+1 })
 		}
 	}
 }
@@ -258,9 +269,6 @@ func (s *stage) ackMany(events int, nth func(int) event.Event) {
 func TestATriggerThatItsMonitorForgotGetsOneVerdict(t *testing.T) {
 	t.Parallel()
 	k := &endlessKey{stage: newStage(t, 3, 1)}
-	for _, n := range k.Nodes { // the usual background lets a few folds outlast their senders' patience
-		n.Do(func(c *core.Core) { c.UseBackground(slowBackground{n, 0}) })
-	}
 	k.putRules("entity: job\nrules: [{name: first, when: c, require: a}]")
 	k.Run(time.Minute)
 	k.ackMany(1<<16, func(n int) event.Event { return ev("k", "other", "old", uint64(n+2)) })

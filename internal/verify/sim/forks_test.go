@@ -99,3 +99,31 @@ func TestBothSidesMarkThoughOnlyTheShorterHistoryHasSeenIt(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.wantTwins(old[0], s.Nodes[len(old)])
 }
+
+// The backup's disks get the newer node's time, but not its view, and go on without it.
+func TestABackupThatHasOnlyHeardTheNewerTimeIsStillAnotherHistory(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 4)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	backup, old := s.backUpStopped(), slices.Clone(s.Nodes)
+	newer := s.AddNode(true)
+	s.Run(time.Minute)
+	for _, n := range old {
+		n.PowerOff()
+	}
+	putBack(backup, old...)
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		return to != newer && (from != newer || len(frame) > lessThanAView)
+	}
+	s.startAllBut()
+	s.Run(300 * ms)
+	newer.PowerOff()
+	s.Net.Blocked = nil
+	s.Run(8 * time.Second)
+	newer.Start()
+	s.Run(markWithin)
+	if why := newer.Core.Control().Why(); newer.Core.View() != nil || !strings.Contains(why, "another history") {
+		t.Errorf("the node with the newer shards says %q", why)
+	}
+	s.wantMonitor(old[0], "k", request.Inconclusive, 1)
+}

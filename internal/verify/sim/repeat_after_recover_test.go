@@ -195,15 +195,21 @@ func TestACursorPastALossGetsWhatIsHandedOverLater(t *testing.T) {
 	seen := r.Verdicts
 	s.rejoin(withoutOffers)
 	_, losses := s.readOn(r)
-	got := slices.Concat(seen, r.Verdicts)
+	since := r.Verdicts // the one 410, which may bring again what was seen before it
 	s.restartAll(nil, false)
-	s.readOn(r)
-	got = append(got, r.Verdicts...)
+	_, more := s.readOn(r)
+	since, losses = append(since, r.Verdicts...), append(losses, more...)
 	s.rejoin(nil)
 	s.wantHandedOver(seen)
-	s.readOn(r)
+	_, more = s.readOn(r)
+	since, losses = append(since, r.Verdicts...), append(losses, more...)
 	all, _ := s.ReadAll()
-	if got = append(got, r.Verdicts...); len(losses) != 1 || slices.ContainsFunc(all, func(v verdict.Verdict) bool { return !slices.Contains(got, v) }) {
+	if got := slices.Concat(seen, since); len(losses) != 1 || slices.ContainsFunc(all, func(v verdict.Verdict) bool { return !slices.Contains(got, v) }) {
 		t.Errorf("after the losses %v the reader has %v, and there are %v", losses, got, all)
+	}
+	for i, v := range since {
+		if slices.ContainsFunc(since[:i], func(earlier verdict.Verdict) bool { return earlier.BinaryID() == v.BinaryID() }) {
+			t.Errorf("%v comes twice with no 410 between", v)
+		}
 	}
 }
