@@ -84,6 +84,37 @@ The home checks only monitors that have a deadline within a minute, and a timed 
 
 A second reader found that the bound of `SteadySince` lets a late answer pass if its trigger is moved up too, and that the unchecked monitors are [no limit either](limits-of-any-such-system.md#a-reading-of-every-proposed-limit). Both are known issues.
 
+## Clocks that differ, and answers that overtake
+
+Both known issues of the last two sections had one root: a stamp was trusted where nobody had bounded its clock.
+
+We printed every node's time in the failing seeds, which were 6 of 3,000 on one build and 2 of 4,000 on the next, up to 0.357 s late. We had blamed outages, but neither seed that we looked into had one between its events.
+In one, a node had restarted behind a link of 150 ms, and stayed that far behind. In the other, the trigger's host was 150 ms ahead. The slack of 0.15 s came on top of each.
+
+| option | finding |
+|---|---|
+| No slack at all | On paper it passes those seeds, but a link of 1 s would still pass an answer 1 s late. |
+| Slack of 0.05 s, and stamps that move by all that a clock may be off past 0.05 s | Six tests of timely answers over links of 0.16 to 1.4 s failed. The home's check counted the same link again. |
+| The same slack, and the greater of the two bounds, past 0.2 s | Chosen. It treats a slow link as before, and clocks that agree now leave 0.2 s unused. |
+
+The bounds cost no message. The least lateness of the leader's recent pings is the most that a node is ahead, and that of its answers the most that it is behind, which the next ping tells it.
+A process that has just been admitted has no bound until then.
+
+The next 6,500 seeds showed a third cause four times, up to 1.2 s late. While there was no leader, only homes with a deadline saved the time often, so a power cut took back up to 2 s in which most voters had run. All nodes now save it then.
+They also showed that pings which are held up for a second pass for a lead, so that bound ends at 0.25 s.
+
+For an answer that overtakes its trigger, the home's old state shows no cutoff. Three ways to find such commits were weighed on paper.
+
+| option | finding |
+|---|---|
+| Doubt every slow commit with an answer | In an overload that is most of them. |
+| The home loads the new state too | It misses a trigger and an answer in one commit. |
+| The host says so in one bit | Chosen. Format 5 had a bit with a list behind it, so an empty list serves, and both releases read it. |
+
+The bit is set for an answer whose past is not in the state, for one under `order: any`, and beside a trigger that was over a minute on its way.
+A host that is its own home holds such an answer for up to 140 ms, and looks at each tick whether its trigger has come. So one in N of the answers under `order: any` waits that long, among N nodes.
+To store a stamp that is 0.9 s too late would spare the wait, but would make timely answers `overdue`.
+
 ## What no stamp can mend
 
 - **A node that has been cut off for over 6 s.** In one run it is dead, and the timeout is owed within 2 s. In another it has a timely answer. The others see the same in both, so the deadline fires (`TestATimelyAnswerCountsAtANodeThatHasLongBeenCutOff`).

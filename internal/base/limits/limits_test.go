@@ -60,7 +60,7 @@ func TestLeasesOutlastTheirRenewals(t *testing.T) {
 		{2 * (HostResend + Tick), RenewedLease, "one lost message ends the lease of a host that is still folding"},
 		{2 * (HostResend + MaxResendDelay + Tick), QueuePlace, "one lost message costs a host its place in a key's queue"},
 		{DeadlineGrace + HostGiveUp + Tick, RefusedLease, "a deadline fires between two tries of the event that meets it"},
-		{DeadlineSlack, AnswerSlack, "an answer is too late although its deadline may not fire yet"},
+		{ClockDrift, AnswerSlack, "a timely answer is too late because its host's clock has drifted"},
 	})
 }
 

@@ -58,7 +58,7 @@ func (m *Monitor) noteWallClock(e *event.Event) {
 		return
 	}
 	zero := min(sent.Sub(time.Unix(0, 0)), Forever/2) - min(cmp.Or(e.Emitted, m.current.now)+e.Age, m.current.now)
-	if zero > m.wallClock+limits.AnswerSlack/4 {
+	if zero > m.wallClock+limits.AnswerSlack*3/4 {
 		m.commit(m.appendWallClock(zero))
 	}
 }
@@ -95,6 +95,12 @@ func (m *Monitor) MayTurnLate(latest time.Duration) func(*event.Event) bool {
 		due, found := lastDue()
 		return found && !isLate(e.Emitted, due)
 	}
+}
+
+// HidesStamp reports whether an event's stamp may count against a cutoff that is not near the monitor's deadline, or not known yet.
+func (m *Monitor) HidesStamp(e *event.Event) bool {
+	typ := m.rules.Type(e.Type)
+	return isAnswerType(typ) && (m.answersBacklog(typ) || m.instances.mostEarly >= LongestPause || !m.HasPast(e))
 }
 
 // expectsBacklog reports whether a connector is known that may send a trigger whose time has run out.

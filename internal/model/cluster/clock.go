@@ -8,6 +8,8 @@ type Clock struct {
 	ViewTerm, CheckedTerm uint64
 	// Lead is how far it is known to be ahead. It gives that up by running slowly.
 	Lead time.Duration
+	// Ahead and Behind are the most by which it may differ from the leader's, beyond what stamps may be off by.
+	Ahead, Behind time.Duration
 	// SteadySince is a time since which cluster time has neither stood still nor gone back. No age may date an event before it.
 	SteadySince time.Duration
 	// Stood is for how long it has stood still between SavedAt and then, by the wall clock of a node that ran before. Any other has 0.

@@ -24,7 +24,8 @@ type ping struct {
 	// Through is the third node that has passed this ping on, and takes the answer back, or "".
 	Through string `proto:"7"`
 
-	Drags []dragOrder `proto:"140"`
+	Drags  []dragOrder   `proto:"140"`
+	Behind time.Duration `proto:"610"` // see cluster.Clock
 }
 
 // status is what a process says of itself.

@@ -76,10 +76,10 @@ func (l *leader) peer(n *cluster.Node) *peer {
 	return p
 }
 
-func (l *leader) ping(addr string) { l.send(kindPing, l.newPing(""), addr) }
+func (l *leader) ping(n *cluster.Node) { l.send(kindPing, l.newPing(n.ID, ""), n.Addr) }
 
-func (l *leader) newPing(through string) ping {
-	return ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed, l.distances, through, l.clock.orders}
+func (l *leader) newPing(to cluster.NodeID, through string) ping {
+	return ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed, l.distances, through, l.clock.orders, l.behindOf(to)}
 }
 
 // stamp is the time that a ping carries, and is never 0.
@@ -89,6 +89,7 @@ func (l *leader) tickPeers() {
 	l.onStatus(l.status(l.term, l.stamp()), l.agreedTime(l.now))
 	l.allowPatience()
 	l.measureDistances()
+	l.narrowSkew()
 	l.reviewPaces()
 	late, working, owing := 0, 0, 0
 	for i := range l.state.Nodes {
@@ -134,7 +135,7 @@ func (l *leader) tickPeers() {
 }
 
 func (l *leader) pingPeer(n *cluster.Node, p *peer) {
-	l.ping(n.Addr)
+	l.ping(n)
 	if p.deadline == 0 {
 		p.deadline, p.askedAt = l.now+silence, l.now
 	} else {
@@ -193,7 +194,7 @@ func (l *leader) excuse(gap time.Duration) {
 func (l *leader) onStatus(s status, itsTime time.Duration) {
 	l.noteUnheard(s)
 	if s.Term == 0 {
-		l.ping(s.Node.Addr)
+		l.ping(&s.Node)
 		return
 	}
 	sent := l.elected + s.Stamp - 1

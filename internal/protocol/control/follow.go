@@ -111,6 +111,7 @@ func (c *Control) onPing(m *message, p ping) error {
 		c.follower.patience, c.strain.allowed = min(p.Patience, mostPatience), min(p.Allowed, mostPatience)
 		c.distances = p.Distances
 		c.heedDrags(p.Drags)
+		c.heedSkew(m, &p)
 		c.notePing()
 	}
 	if p.Through != "" {
@@ -303,10 +304,8 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 			c.noteTimeouts(next.Timeouts)
 		}
 		c.self = me.ID
-		c.takeOfferedTimes()
 		c.showView()
 	case c.self == 0:
-		c.takeOfferedTimes()
 	case !c.admitted || me == nil || broken(old.Mark.Term, next.Mark.Term):
 	case change == nil && me.Addr == c.cfg.Addr && me.Displaced != c.incarnation: // the state names an earlier process of this machine
 		c.fail(fmt.Errorf("this node was admitted by voters with old disks, whose cluster had gone on without them: %w", ErrStartAgain))

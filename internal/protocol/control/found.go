@@ -165,7 +165,7 @@ func (c *Control) join(id uint64, clock time.Duration) {
 	c.cluster, c.offset, c.state, c.admitted, c.self = id, clock-c.now, &state.State{}, false, 0
 	c.clock.noteBreak(c.now)
 	c.founding, c.voter, c.leader, c.recovery, c.pledge, c.missed = founding{}, voter{}, nil, nil, pledge{}, missed{}
-	c.follower, c.clock.offers = follower{heard: c.now}, nil
+	c.follower = follower{heard: c.now}
 	c.clock.term, c.clock.disputedIn, c.clock.slowedFrom, c.disk.clockTerm = 0, 0, 0, 0
 }
 

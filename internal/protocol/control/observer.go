@@ -242,6 +242,6 @@ func (l *leader) pingThroughAThird(n *cluster.Node, p *peer) {
 	if len(thirds) > 0 {
 		third := thirds[p.thirds%len(thirds)]
 		p.thirds++
-		l.sendThrough(third.Addr, kindPing, l.newPing(third.Addr), n.Addr)
+		l.sendThrough(third.Addr, kindPing, l.newPing(n.ID, third.Addr), n.Addr)
 	}
 }

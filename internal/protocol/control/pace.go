@@ -39,6 +39,7 @@ type gauge struct {
 	first, last reading // of the present span
 	spans       []pace  // the last two
 	drag        uint64
+	skew        skew
 	offset      time.Duration // from the leader's process time to its cluster time, at least
 }
 
@@ -69,6 +70,7 @@ func (l *leader) gaugeClock(m *message, s status) {
 	}
 	g := &l.peer(n).gauge
 	g.take(reading{s.Clock.Shown, l.elected + s.Stamp - 1, l.now})
+	g.skew.note(l.agreedTime(l.now)-m.Time, l.now)
 	g.drag, g.offset = s.Clock.Drag, m.Time-l.now
 	if n.Voter && g.offset > l.offset+maxDrift {
 		l.catchUp()

@@ -6,7 +6,6 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
-	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -20,7 +19,7 @@ const (
 	// The idle writes also show within seconds that a disk hangs.
 	busyClock, idleClock = 500 * time.Millisecond, control.ClockLag - 500*time.Millisecond
 	// Some node saves it every timedClock. Time that a power cut takes back is time in which a late answer passes.
-	timedClock = limits.AnswerSlack + limits.ClockBehind
+	timedClock = 250 * time.Millisecond
 	// probeClock applies to a node that waits for seats. It writes nothing else, and must not get them with a disk that hangs.
 	probeClock = 100 * time.Millisecond
 )

@@ -22,21 +22,21 @@ func (h *Host) checkArrivals(s *resident, m *monitor.Monitor, g *peerproto.Grant
 	if g.HomeTime == 0 || askedAt == 0 || g.HomeTime < askedAt-limits.ClockBehind { // it may answer an earlier question
 		return
 	}
-	lag := g.HomeTime - askedAt - limits.ClockBehind
+	lag := g.HomeTime - askedAt - limits.StampCredit
 	for i := range s.events {
 		w, e := &s.events[i], s.events[i].event()
 		if w.batch.delegation != 0 || w.batch.arrived+w.batch.Age > askedAt || w.checkedBy == g.Home {
 			continue
 		}
-		more, first := min(lag, cmp.Or(w.firstLag, lag))-w.lag, w.firstLag == 0
+		more, first := min(lag, cmp.Or(w.firstLag, lag))-max(w.lag, w.batch.behind), w.firstLag == 0
 		if first && lag > 0 {
 			w.firstLag = lag
 		}
 		switch {
-		case more <= 0 || !m.MayAnswer(e) || !m.TestsStamps(e.Emitted+more):
+		case more <= 0 || !m.MayAnswer(e) || !m.TestsStamps(e.Emitted+more) && !m.HidesStamp(e):
 			w.checkedBy = g.Home
 		case !first:
-			w.checkedBy, w.lag = g.Home, w.lag+more
+			w.checkedBy, w.lag = g.Home, max(w.lag, w.batch.behind)+more
 			postpone(e, more)
 		}
 	}
@@ -62,21 +62,31 @@ const (
 	timeCheck = limits.Heartbeat + 2*limits.Tick
 )
 
-// awaitsTime puts off the answers that a short standstill could have made timely, if this node is their home too, so that no other checks their stamps.
-// It reports whether nothing can be folded yet.
-func (h *Host) awaitsTime(s *resident, m *monitor.Monitor) bool {
-	if !m.MayBeLate(h.env.Now+unnoticedStandstill) || !h.isHome(s) {
+// answerTypes spares most events a closer look. It is nil while any type may answer.
+type answerTypes struct{ names *[]string }
+
+func (h *Host) answerTypes() answerTypes { return answerTypes{h.env.AnswerTypes()} }
+
+// stampedHere reports whether an event may be an answer, and is none of a delegation, whose home has checked it.
+func (a answerTypes) stampedHere(w *waiting) bool {
+	return w.batch.delegation == 0 && (a.names == nil || includes(*a.names, w.event().Type))
+}
+
+// awaitsTime reports whether a short standstill could have made an answer timely, and this node may not have heard of that yet.
+func (a answerTypes) awaitsTime(m *monitor.Monitor, w *waiting, now time.Duration) bool {
+	e, latest := w.event(), now+unnoticedStandstill
+	return a.stampedHere(w) && now < w.batch.since+timeCheck && m.MayAnswer(e) && (m.HidesStamp(e) || m.MayBeLate(latest) && m.MayTurnLate(latest)(e))
+}
+
+// putsOffForTime has such an answer wait, if this node is its home too, so that no other checks its stamp. It looks again
+// at each tick, since the answer's trigger may have come.
+func (h *Host) putsOffForTime(s *resident, m *monitor.Monitor) bool {
+	w := &s.events[0]
+	if !h.answerTypes().awaitsTime(m, w, h.env.Now) || !h.isHome(s) {
 		return false
 	}
-	mayTurnLate := m.MayTurnLate(h.env.Now + unnoticedStandstill)
-	for i := range s.events {
-		if w := &s.events[i]; w.batch.delegation == 0 && h.env.Now < w.batch.since+timeCheck && h.mayAnswer(w.event()) && mayTurnLate(w.event()) {
-			w.asksUntil = w.batch.since + timeCheck
-		}
-	}
-	if !h.beginAsking(s) {
-		return false
-	}
+	w.asksUntil = h.env.Now + 1
+	h.beginAsking(s)
 	s.freePlace()
 	s.dropDelegations()
 	return true

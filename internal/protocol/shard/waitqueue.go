@@ -55,6 +55,7 @@ type leaseRequest struct {
 	have       peerproto.Prefix
 	refused    uint64 // the commit that it sent, or 0 for an acquisition
 	delegation *peerproto.Delegation
+	doubted    bool // its grant is to have the time
 	wantsLease bool // it may leave no delegation
 }
 

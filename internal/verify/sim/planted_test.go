@@ -193,7 +193,7 @@ var bugs = []bug{
 	},
 	{
 		name: "no-version-check", file: "protocol/shard/commit.go",
-		old: "stale := old.Version != c.Base", with: "stale := old.Version != c.Base && !PLANTED",
+		old: "if old.Version != c.Base ||", with: "if old.Version != c.Base && !PLANTED ||",
 		tests: []string{"TestRandomFaults", "TestVersionNamesOneCommit"}, scenario: "healthy",
 	},
 	{
@@ -508,7 +508,7 @@ var bugs = []bug{
 	},
 	{
 		name: "ages-are-ignored", file: "protocol/host/arrivals.go",
-		old: "e.Emitted = max(b.arrived-e.Age, earliest)", with: "if e.Emitted = max(b.arrived-e.Age, earliest); PLANTED { e.Emitted = b.arrived }",
+		old: "e.Emitted = max(b.arrived-e.Age, earliest) + b.behind", with: "if e.Emitted = max(b.arrived-e.Age, earliest) + b.behind; PLANTED { e.Emitted = b.arrived }",
 		tests: []string{"TestRandomFaultsPassNoLateAnswer", "TestAnArrivalCountsThoughTheHostOfItsRetryCrashes"},
 	},
 	{
@@ -615,7 +615,7 @@ var bugs = []bug{
 	},
 	{
 		name: "home-trusts-a-clock-that-is-behind", file: "protocol/shard/serve.go",
-		old: "if now-hostTime <= limits.ClockBehind ||", with: "if PLANTED || now-hostTime <= limits.ClockBehind ||",
+		old: "return h.env.Now-hostTime > limits.ClockBehind", with: "return !PLANTED && h.env.Now-hostTime > limits.ClockBehind",
 		tests: []string{"TestALateAnswerDoesNotPassAtAHomeThatWasSuspendedWithNoControlGroup"},
 	},
 	{

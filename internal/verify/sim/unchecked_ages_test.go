@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,18 +38,41 @@ func TestALateAnswerDoesNotPassThoughAllNodesRestartBeforeItsTriggerComes(t *tes
 }
 
 func TestALateAnswerDoesNotPassAfterAStandstillThoughItOvertakesItsTrigger(t *testing.T) {
-	knownOnlyWith(t, "has passed", func(t *testing.T, overtakes bool) error {
-		s := raceStage(t)
-		host := s.followingSpare()
-		if s.emit(askEvent, 0); !overtakes {
-			s.ack(s.home, askEvent)
-		}
-		s.Run(raceWithin)
-		s.suspend(host, 450*ms)
-		s.ack(host, answerEvent)
-		s.ack(s.home, askEvent)
-		return s.lateAnswerPassed()
-	})
+	for name, hostOf := range map[string]func(*stage) *Node{"a host": (*stage).followingSpare, "the home": func(s *stage) *Node { return s.home }} {
+		t.Run(name, func(t *testing.T) {
+			withAndWithout(t, func(t *testing.T, overtakes bool) error {
+				s := raceStage(t)
+				host := hostOf(s)
+				if s.emit(askEvent, 0); !overtakes {
+					s.ack(s.home, askEvent)
+				}
+				s.Run(raceWithin)
+				s.suspend(host, 450*ms)
+				s.ack(host, answerEvent)
+				s.ack(s.home, askEvent)
+				return s.lateAnswerPassed()
+			})
+		})
+	}
+}
+
+// The instance's deadline is then far off, though its cutoff has passed.
+func TestALateAnswerDoesNotPassAfterAStandstillThoughItsTriggerWasLongOnItsWay(t *testing.T) {
+	t.Parallel()
+	const within = 90 * time.Second
+	s := newStage(t, 5, 1)
+	s.putRules(fmt.Sprintf("{entity: %s, rules: [{name: answered, when: ask, expect: answer, within: %v}]}", Entity, within))
+	host, due := s.followingSpare(), s.Now+within
+	s.emit(askEvent, 0)
+	s.Run(within - time.Second)
+	s.ack(s.home, askEvent)
+	s.Run(due - s.Now)
+	s.suspend(host, 450*ms)
+	s.ack(host, answerEvent)
+	s.Run(within)
+	if err := s.lateAnswerPassed(); err != nil {
+		t.Error(err)
+	}
 }
 
 // Their ages show that the answer was in time, however long the outage was.
