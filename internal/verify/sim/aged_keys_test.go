@@ -254,7 +254,8 @@ func (s *stage) ackMany(events int, nth func(int) event.Event) {
 		s.home.Submit(e, func(r request.Result) {
 			if r == request.Retry {
 				send(e)
-			} else if r == request.Acked {
+			}
+			if r == request.Acked {
 				acked++
 			}
 		})
