@@ -1,11 +1,13 @@
 package control_test
 
 import (
+	"rove.example/rove/internal/verify/short"
 	"testing"
 	"time"
 )
 
 func TestANodeIsForgottenAnHourAfterItWentDownWhoeverLeads(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	w := running(t, 1, 7, 16)
 	m := w.bystander()

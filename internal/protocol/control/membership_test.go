@@ -115,6 +115,7 @@ func TestAClusterStopsAndStartsAgain(t *testing.T) {
 }
 
 func TestFoundersCanAllBeReplaced(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	w := running(t, 5, 7, 64)
 	w.leave(w.nodes[:3]...)

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"rove.example/rove/internal/verify/short"
 	"slices"
 	"testing"
 	"time"
@@ -88,6 +89,7 @@ func TestAllSeemsWellOnlyIfAnyZoneMayGo(t *testing.T) {
 }
 
 func TestAZoneIsMissedUntilAnotherTakesItsPlace(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	w := zoned(t, 1, "abcabc")
 	kill(w.inZone('c')...)
