@@ -1,9 +1,10 @@
 package control_test
 
 import (
-	"rove.example/rove/internal/verify/short"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/verify/short"
 )
 
 func TestANodeIsForgottenAnHourAfterItWentDownWhoeverLeads(t *testing.T) {

@@ -1,10 +1,11 @@
 package control_test
 
 import (
-	"rove.example/rove/internal/verify/short"
 	"slices"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/verify/short"
 )
 
 // zoned starts a cluster with a node for each letter, in the zone of that name.
