@@ -5,7 +5,14 @@ interface EventID {
   seq: number;
 }
 
+interface Resolution {
+  as: string;
+  note?: string;
+  time: string;
+}
+
 interface Verdict {
+  resolution?: Resolution;
   id: string;
   time?: string;
   rule: string;
@@ -58,6 +65,7 @@ interface Cluster {
   shards_unavailable: number;
   rules_unconfirmed?: string[];
   shards_marking?: number;
+  retain_ms_of?: Record<string, number>;
   problem?: string;
 }
 
@@ -135,6 +143,7 @@ interface Finding {
   shadow?: boolean;
   annotations?: Record<string, string>;
   verdict_id?: string;
+  resolution?: Resolution;
   definition?: string;
   trigger?: EventID;
   outcome: string;

@@ -26,7 +26,7 @@ var files embed.FS
 
 // scripts are joined in this order, and share one scope.
 var scripts = []string{
-	"dom.js", "address.js", "api.js", "filters.js", "chart.js", "trend.js", "feed.js", "map.js", "overview.js", "diagram.js", "explanation.js", "main.js",
+	"dom.js", "address.js", "api.js", "resolve.js", "filters.js", "chart.js", "trend.js", "feed.js", "map.js", "overview.js", "diagram.js", "explanation.js", "main.js",
 }
 
 type document struct{ html, policy string }

@@ -31,7 +31,7 @@ func TestTheCountsAndTheListShowNothingFalse(t *testing.T) {
 		},
 		"good and bad verdicts": func(b *tab) {
 			evaluate[string](b, `location.hash = "outcome=violated,satisfied"`)
-			b.hasRow("#by-cause", "no_match (satisfied)", "261")
+			b.hasRow("#by-cause", "no match (satisfied)", "261")
 		},
 		"paging": func(b *tab) {
 			b.click("#older")

@@ -33,18 +33,25 @@ const refusedWith = (error, ...statuses) => error instanceof Refusal && statuses
  * Paths are relative, so that the page works behind a proxy's prefix.
  * @param {string} path
  * @param {AbortSignal} signal
+ * @param {string} [body] to post
  */
-async function call(path, signal) {
-  const token = sessionStorage.getItem(TOKEN_ITEM);
+async function call(path, signal, body, token = sessionStorage.getItem(TOKEN_ITEM)) {
   // A header holds bytes, and the node compares the token's UTF-8.
   const headers = token
     ? { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(token))}` }
     : undefined;
-  const response = await fetch(path, { headers, signal, cache: "no-store", redirect: "error" });
+  const response = await fetch(path, {
+    method: body ? "POST" : "GET",
+    body,
+    headers,
+    signal,
+    cache: "no-store",
+    redirect: "error",
+  });
   noteNodeTime(response);
   if (response.ok) return response;
-  const body = await response.json().catch(() => ({}));
-  throw new Refusal(response.status, body.error ?? `status ${response.status}`);
+  const refusal = await response.json().catch(() => ({}));
+  throw new Refusal(response.status, refusal.error ?? `status ${response.status}`);
 }
 
 /**

@@ -6,6 +6,8 @@ const MOST_BARS = 150;
 const FEWEST_BARS = 30;
 /** The least distance between two times on the axis. */
 const TICK_WIDTH = 130;
+/** A narrow chart has room for this many. */
+const FEWEST_TICKS = 4;
 /** @type {(keyof Counts)[]} from the bottom up */
 const OUTCOMES = ["violated", "inconclusive", "satisfied"];
 
@@ -89,7 +91,9 @@ class Chart {
     const times = Array.from({ length: bars.length }, (_, i) => timeOfBar(bars, i));
     const most = Math.max(1, ...times.map((time) => totalOf(counts.get(time))));
     const [width, base] = [this.barWidth(bars), CHART.height - CHART.bottom];
-    const tickEvery = BAR_MINUTES.find((m) => (m / bars.minutes) * width >= TICK_WIDTH && m % bars.minutes === 0);
+    const dated = new Date(bars.start).toDateString() !== new Date().toDateString(); // such labels are twice as wide
+    const tickWidth = Math.min(TICK_WIDTH, Math.max(dated ? 100 : 60, (width * bars.length) / FEWEST_TICKS));
+    const tickEvery = BAR_MINUTES.find((m) => (m / bars.minutes) * width >= tickWidth && m % bars.minutes === 0);
     const columns = times.map((time, i) => {
       const x = CHART.left + i * width;
       const ticked = tickEvery ? (time / MINUTE_MS) % tickEvery === 0 : i === 0;

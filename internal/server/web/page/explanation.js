@@ -45,6 +45,7 @@ class KeyPanel {
       if (
         event.key === "Escape" &&
         !part("explanation").hidden &&
+        !byID("resolve", HTMLDialogElement).open &&
         !(event.target instanceof Element && event.target.matches("input:not([type=range]), select"))
       )
         this.close();
@@ -81,7 +82,7 @@ class KeyPanel {
     fill(part("key-name"), shorten(`${entity} ${key}`, 200));
     fill(part("key-facts"), "reading the trace logs…");
     showNotices([]);
-    part("key-body").hidden = true;
+    part("key-body").hidden = part("key-resolve").hidden = true;
     scrollTo(0, 0);
     part("key-name").focus();
     await this.load(true);
@@ -135,7 +136,7 @@ class KeyPanel {
       const unknown = refusedWith(error, 404);
       if (load !== this.loads || (this.shown && !asked && !unknown)) return; // the age shows it
       [this.shown, this.checkedAt] = ["", unknown ? performance.now() : 0];
-      part("key-body").hidden = true;
+      part("key-body").hidden = part("key-resolve").hidden = true;
       fill(part("key-facts"));
       showNotices([`No explanation: ${messageOf(error)}.`, ...(unknown ? lookupHints(entity, key) : [])]);
     } finally {
@@ -221,6 +222,9 @@ function showFindings(x, selected) {
   /** @param {Finding | undefined} finding */
   const select = (finding) => {
     for (const [f, card] of cards) card.ariaCurrent = String(f === finding);
+    const id = finding?.outcome !== "satisfied" && finding?.verdict_id;
+    part("key-resolve").hidden = !id;
+    part("key-resolve").onclick = () => id && askToResolve({ ids: [id], entity: x.entity, key: x.key }, reloadVerdicts);
     const marked = (finding?.marks[0]?.event ?? 0) - Math.floor(WINDOW_EVENTS / 2);
     showWindow(x.events, chosen?.finding === nameOf(finding) ? chosen.first : marked, finding);
   };
@@ -248,6 +252,7 @@ function findingCard(f) {
     "button",
     { class: "finding", "data-name": instanceName(f) },
     html("span", {}, badge(f.outcome), " ", html("b", {}, f.rule), f.rule === "*" && ` ${MARK_MEANING}`),
+    resolutionNote(f.resolution),
     f.shadow && html("span", { class: "quiet" }, "This is a shadow rule, so it raises no alert."),
     ...Object.entries(f.annotations ?? {}).map(([name, text]) => html("span", { class: "more" }, `${name}: ${text}`)),
     f.definition && html("code", { class: "more" }, f.definition),

@@ -32,8 +32,29 @@ class Feed {
     // A finger leaves no pointer behind, so only a mouse holds the rows.
     part("feed-rows").onpointerenter = (event) => (this.hovered = event.pointerType === "mouse");
     part("feed-rows").onpointerleave = () => (this.hovered = false);
+    part("pick-all").oninput = () => {
+      for (const box of this.boxes()) box.checked = byID("pick-all", HTMLInputElement).checked;
+      this.showPicked();
+    };
+    part("feed-rows").oninput = () => this.showPicked();
+    part("feed-resolve").onclick = () => askToResolve({ ids: this.picked() }, reloadVerdicts);
     setInterval(() => this.draw(), 250);
     void this.poll();
+  }
+
+  boxes() {
+    return [...part("feed-rows").querySelectorAll("input")];
+  }
+
+  picked() {
+    return this.boxes().flatMap((box) => (box.checked ? [box.value] : []));
+  }
+
+  showPicked() {
+    const [n, all] = [this.picked().length, this.boxes().length];
+    say(part("feed-resolve"), `Resolve ${count(n)}…`).hidden = n === 0;
+    Object.assign(part("pick-all"), { checked: n > 0 && n === all, indeterminate: n > 0 && n < all });
+    part("pick-label").hidden = all === 0;
   }
 
   question() {
@@ -79,7 +100,8 @@ class Feed {
 
   draw() {
     // Rows hold still under the pointer and the keyboard, or nobody could pick one.
-    const held = this.paused || this.hovered || part("feed-rows").matches(":has(:focus-visible), [data-held]");
+    const held =
+      this.paused || this.hovered || part("feed-rows").matches(":has(:focus-visible, :checked), [data-held]");
     say(part("feed-state"), held ? "list held" : "");
     const warning = this.warning();
     say(part("feed-notice"), warning).hidden = !warning;
@@ -98,9 +120,10 @@ class Feed {
     const [all, wanted] = [page?.verdicts ?? [], address().get("contains") ?? ""];
     const rows = all.filter((v) => v.key.includes(wanted));
     part("feed-empty").hidden = rows.length > 0 || !page || page.more || page.shards_missing > 0;
-    const drawn = `${new Date().toDateString()} ${keyLink("", "")} ${page?.next} ${all.length} ${rows.map((v) => v.id)}`;
+    const drawn = `${new Date().toDateString()} ${keyLink("", "")} ${page?.next} ${all.length} ${rows.map((v) => v.id + (v.resolution?.time ?? ""))}`;
     if (drawn !== this.drawn) {
       fill(part("feed-rows"), ...rows.map(verdictRow));
+      this.showPicked();
       const later = address().has("page");
       const which = later ? `${count(all.length)} older verdicts` : `the newest ${count(all.length)}`;
       refill(
@@ -123,10 +146,14 @@ function verdictRow(v) {
     { href: keyLink(v.entity, v.key, v), title: visible(v.key), "data-verdict": v.id },
     shorten(v.key, 200),
   );
+  const pick =
+    v.outcome !== "satisfied" &&
+    !v.resolution &&
+    html("input", { type: "checkbox", value: v.id, "aria-label": visible(`Select ${shorten(v.key, 80)}, ${v.rule}`) });
   return html(
     "tr",
     {},
-    html("td", { class: "quiet", title: v.time ?? "" }, timeOrDate(v.time)),
+    html("td", { class: "quiet", title: v.time ?? "" }, html("label", {}, pick, timeOrDate(v.time))),
     html("td", {}, badge(v.outcome)),
     html("td", { class: "name" }, html("span", { class: "quiet" }, `${shorten(v.entity, 40)} `), link),
     html("td", { class: "name", title: v.rule === "*" ? MARK_MEANING : "" }, v.rule, v.shadow && " (shadow)"),
@@ -136,6 +163,7 @@ function verdictRow(v) {
       v.services && html("b", {}, `${v.services.join(" -> ")}: `),
       quiet(v.message),
       ...Object.entries(v.record ?? {}).map(([name, value]) => html("code", {}, ` ${name}=${value}`)),
+      resolutionNote(v.resolution),
     ),
   );
 }

@@ -18,10 +18,11 @@ function filterQuery() {
   const query = new URLSearchParams({
     outcome: fields.get("outcome") ?? USUAL_OUTCOMES,
     entity: fields.get("of") ?? "",
-    since: fields.get("since") ?? USUAL_SINCE,
+    since: fields.get("since") ?? (fields.has("open") ? "" : USUAL_SINCE), // an old verdict is no less open
     shadow: String(fields.has("shadow") || fields.has("rule")), // whoever chooses a rule asks for its verdicts
   });
-  for (const [name, value] of fields) if (["rule", "until", ...CHIP_FIELDS].includes(name)) query.append(name, value);
+  for (const [name, value] of fields)
+    if (["rule", "until", "open", ...CHIP_FIELDS].includes(name)) query.append(name, value);
   return query;
 }
 
@@ -51,24 +52,44 @@ function sinceOf(filters) {
   return (Math.floor(nodeNow() / MINUTE_MS) - Number(n) * (unit === "m" ? 1 : unit === "h" ? 60 : 1440)) * MINUTE_MS;
 }
 
+/**
+ * Returns a time as a datetime-local input takes it.
+ * @param {number} ms since 1970, or NaN
+ */
+const localMinute = (ms) =>
+  ms ? new Date(ms - new Date(ms).getTimezoneOffset() * MINUTE_MS).toISOString().slice(0, 16) : "";
+
 class Filters {
   rule = byID("filter-rule", HTMLSelectElement);
   range = byID("filter-range", HTMLSelectElement);
   key = byID("filter-key", HTMLInputElement);
   shadow = byID("filter-shadow", HTMLInputElement);
+  open = byID("filter-open", HTMLInputElement);
+  times = ["filter-since", "filter-until"].map((id) => byID(id, HTMLInputElement));
   outcomes = [...part("filters").querySelectorAll("input")].filter((input) => !input.id);
 
   /** @param {() => void} changed */
   constructor(changed) {
-    this.changed = changed;
     for (const box of this.outcomes)
       box.oninput = () => {
         const outcome = this.outcomes.flatMap((box) => (box.checked ? [box.value] : [])).join();
         this.amend({ outcome: outcome === USUAL_OUTCOMES ? undefined : outcome });
       };
     this.shadow.oninput = () => this.amend({ shadow: this.shadow.checked ? "true" : undefined });
-    this.key.oninput = () => this.amend({ contains: this.key.value || undefined });
-    this.range.oninput = () => this.amend({ since: this.range.value, until: undefined });
+    this.open.oninput = () => this.amend({ open: this.open.checked ? "true" : undefined });
+    this.key.oninput = () => {
+      amendAddress({ contains: this.key.value || undefined, page: undefined }); // Back should not undo each letter
+      changed();
+    };
+    this.range.oninput = () => {
+      if (this.range.value === "chosen") part("filter-times").hidden = false;
+      else this.amend({ since: this.range.value, until: undefined });
+    };
+    part("filter-times").onsubmit = (event) => {
+      event.preventDefault();
+      const [since, until] = this.times.map((input) => (input.value ? new Date(input.value).toISOString() : undefined));
+      this.amend({ since, until });
+    };
     this.rule.oninput = () => {
       const [entity, rule] = JSON.parse(this.rule.value || "[]");
       this.amend({ of: entity, rule });
@@ -86,9 +107,7 @@ class Filters {
 
   /** @param {Record<string, string | undefined>} changes */
   amend(changes) {
-    amendAddress({ ...changes, page: undefined });
-    this.show();
-    this.changed();
+    location.hash = filterLink(changes);
   }
 
   /** @type {(name: string, input: HTMLInputElement) => void} */
@@ -123,6 +142,11 @@ class Filters {
     this.key.value = fields.get("contains") ?? "";
     const preset = !until && [...this.range.options].some((option) => option.value === since);
     this.range.value = preset ? (since ?? "") : "chosen";
+    this.open.checked = fields.get("open") === "true";
+    part("filter-times").hidden = preset;
+    [sinceOf(query), Date.parse(until ?? "")].forEach((ms, i) =>
+      Object.assign(this.times[i] ?? {}, { value: localMinute(ms) }),
+    );
 
     /** @type {(text: string, href: string) => HTMLElement} */
     const chip = (text, href) => html("a", { class: "chip", href, title: "Remove this filter" }, `${text} ×`);

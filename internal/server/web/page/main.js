@@ -13,6 +13,12 @@ const meter = new Meter();
 /** When the node last gave its picture of the cluster, and the time that it has for the next. */
 let heard = { at: performance.now(), withinMs: SILENCE_MS };
 
+/** Shows what a resolution has changed, also in a list that is held. */
+function reloadVerdicts() {
+  feed.asked = "";
+  void Promise.all([feed.load(), trend.load(), part("explanation").hidden || keyPanel.load(true)]);
+}
+
 /** @param {boolean} open */
 function showApp(open) {
   const opens = open && part("app").hidden;
@@ -27,6 +33,7 @@ async function refresh() {
   // A node keeps a reading for a second, and a reading grows with the square of the number of nodes.
   const seconds = Math.max(1.1, cluster.nodes.length / 100);
   heard = { at: performance.now(), withinMs: SILENCE_MS + (seconds - 1) * 1000 };
+  trend.retentions = cluster.retain_ms_of ?? {};
   showApp(true);
   if (!part("tiles").hasChildNodes()) showCluster(cluster, new Map());
   /** @type {[ClusterStats, RulesStatus]} */

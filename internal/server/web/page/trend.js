@@ -2,6 +2,17 @@
 
 const TREND_EVERY_MS = 3000;
 const GROUPS_SHOWN = 50;
+/** @type {Record<string, string>} the reasons whose codes say too little */
+const REASON_WORDS = {
+  match: "matched",
+  missing_event: "an event never came",
+  dropped: "an event was dropped",
+  conflict: "two events had one id",
+  rule_error: "the rule could not be evaluated",
+  limit: "a limit was passed",
+  expired: "the key had expired",
+  no_start: "the key's start was not seen",
+};
 
 class Trend {
   asked = "";
@@ -12,6 +23,8 @@ class Trend {
   askedAt = 0;
   /** The filters for which the links were too many. */
   linkless = "";
+  /** @type {Record<string, number>} in milliseconds by entity, if they differ */
+  retentions = {};
   chart = new Chart();
 
   constructor() {
@@ -21,8 +34,25 @@ class Trend {
 
   showAge() {
     const late = this.loading > 0 && performance.now() - this.askedAt > TREND_EVERY_MS;
-    const why = feed.paused ? "paused" : late && "waiting for the node";
-    say(part("trend-age"), why && this.readAt ? `${why}, ${secondsSince(this.readAt)} s old` : "");
+    const why = feed.paused ? "paused, " : late ? "waiting for the node, " : "";
+    const old = this.readAt && (why || performance.now() - this.readAt > SILENCE_MS);
+    say(part("trend-age"), old ? `${why}${secondsSince(this.readAt)} s old` : "");
+    part("total-note").hidden = !address().has("contains");
+  }
+
+  /**
+   * Returns the time before which verdicts of any entity may have expired, and a note that also tells of one whose retention is shorter.
+   * @type {(filters: URLSearchParams, wholeSince: number) => {since: number, note: string}}
+   */
+  expiry(filters, wholeSince) {
+    if (!wholeSince) return { since: NaN, note: "" };
+    const kept = filters.get("entity") ? [] : Object.entries(this.retentions);
+    const longest = Math.max(...kept.map(([, ms]) => ms));
+    const shorter = kept.flatMap(([entity, ms]) => (ms < longest ? [entity] : [])).join(", ");
+    return {
+      since: shorter ? Math.min(wholeSince, nodeNow() - longest) : wholeSince,
+      note: `verdicts ${shorter && `of ${shorten(shorter, 60)} `}before ${minuteOrDate(wholeSince)} may have expired · `,
+    };
   }
 
   async poll() {
@@ -54,8 +84,9 @@ class Trend {
         bars && (await findVerdicts("summary", filters, { group_by: "minute", minutes: String(bars.minutes) }));
       if (load !== this.loads) return;
       this.readAt = performance.now();
-      this.chart.show(bars, times?.groups ?? [], Date.parse(times?.whole_since ?? ""));
-      showCounts(counts, Math.max(counts?.shards_missing ?? 0, times?.shards_missing ?? 0), bars);
+      const expiry = this.expiry(filters, Date.parse(times?.whole_since ?? ""));
+      this.chart.show(bars, times?.groups ?? [], expiry.since);
+      showCounts(counts, Math.max(counts?.shards_missing ?? 0, times?.shards_missing ?? 0), bars, expiry.note);
     } catch (error) {
       if (load !== this.loads) return;
       const old = !part("trend").ariaBusy;
@@ -109,11 +140,9 @@ function barsFor(filters, groups) {
  * @param {number} missing shards
  * @param {Bars} [bars]
  */
-function showCounts(counts, missing, bars) {
+function showCounts(counts, missing, bars, expired = "") {
   const [groups, total] = [counts?.groups ?? [], count(totalOf(counts?.total))];
   say(part("total"), !counts ? "" : missing ? `${total} in the shards that answered` : `${total} in all`);
-  const since = counts?.whole_since && minuteOrDate(Date.parse(counts.whole_since));
-  const expired = since ? `verdicts before ${since} may have expired · ` : "";
   say(part("chart-note"), bars ? `${expired}a bar is ${plural(bars.minutes, "minute")} · drag to choose a time` : "");
   const notices = [
     missing > 0 && `These counts are partial: ${plural(missing, "shard")} did not answer.`,
@@ -121,11 +150,6 @@ function showCounts(counts, missing, bars) {
     counts?.linkless && "There are too many links to count. Choose a rule or a shorter time.",
   ].filter(Boolean);
   say(part("trend-notice"), notices.join(" ")).hidden = notices.length === 0;
-  showGroups("by-rule", groups, (g) => ({
-    filter: { of: g.entity, rule: g.rule },
-    name: `${g.rule}${g.shadow ? " (shadow)" : ""}`,
-    note: g.entity,
-  }));
   const failures = filterQuery()
     .get("outcome")
     ?.split(",")
@@ -135,13 +159,16 @@ function showCounts(counts, missing, bars) {
     { ...g, satisfied: 0 },
     { ...g, violated: 0, inconclusive: 0 },
   ]);
+  /** @param {Group} g */
+  const outcomeOf = (g) => (g.satisfied ? "satisfied" : failures === USUAL_OUTCOMES ? undefined : failures);
+  showGroups("by-rule", apart.filter(totalOf), (g) => ({
+    filter: { of: g.entity, rule: g.rule, outcome: outcomeOf(g) },
+    name: `${g.rule}${g.shadow ? " (shadow)" : ""}${g.satisfied ? " (satisfied)" : ""}`,
+    note: g.entity,
+  }));
+  part("cause-hint").hidden = !groups.some((g) => g.cause === "absent" && g.reason === "no_match");
   showGroups("by-cause", apart.filter(totalOf), (g) => ({
-    filter: {
-      cause: g.cause,
-      step: g.step,
-      reason: g.reason,
-      outcome: g.satisfied ? "satisfied" : failures === USUAL_OUTCOMES ? undefined : failures,
-    },
+    filter: { cause: g.cause, step: g.step, reason: g.reason, outcome: outcomeOf(g) },
     name: `${causeName(g)}${g.satisfied ? " (satisfied)" : ""}`,
     note: g.step,
   }));
@@ -151,9 +178,10 @@ function showCounts(counts, missing, bars) {
 
 /** @param {{cause?: string, reason?: string}} of */
 function causeName({ cause, reason = "" }) {
-  if (!cause || cause === "none") return reason;
+  const words = REASON_WORDS[reason] ?? reason.replaceAll("_", " ");
+  if (!cause || cause === "none") return words;
   const name = cause === "absent" ? "absent or unlinked" : cause; // a verdict's own past can't tell
-  return reason === "no_match" ? name : `${name}, ${reason}`;
+  return reason === "no_match" ? name : `${name}, ${words}`;
 }
 
 /**
