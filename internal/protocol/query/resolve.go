@@ -14,8 +14,8 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// An errand resolves up to verdictsPerErrand, each of which may be a read of every member's disk. A call has up to errandsAtOnce.
-const verdictsPerErrand, errandsAtOnce = 64, 32
+// An errand names up to batchesPerErrand, each of which every member reads and writes whole. A call has about verdictsAtOnce under way.
+const batchesPerErrand, verdictsAtOnce = 64, 2048
 
 // resolving is one call to resolve verdicts. An id names no shard, so it first finds them all in a feed, and changes nothing if one is not there.
 type resolving struct {
@@ -27,7 +27,7 @@ type resolving struct {
 	unfound map[[16]byte]bool
 	found   [][]peerproto.Located // by shard, less those that have had their errand
 
-	shard, errands, stored int
+	shard, underWay, stored int
 	err                    error
 }
 
@@ -89,18 +89,30 @@ func (r *resolving) End(err error) {
 
 // goOn starts further errands, or ends the call after the last.
 func (r *resolving) goOn() {
-	for r.err == nil && r.errands < errandsAtOnce && r.shard < len(r.found) {
+	for r.err == nil && r.underWay < verdictsAtOnce && r.shard < len(r.found) {
 		left := r.found[r.shard]
-		if n := min(len(left), verdictsPerErrand); n == 0 {
+		if n := errandsWorth(left); n == 0 {
 			r.shard++
 		} else {
-			r.found[r.shard], r.errands = left[n:], r.errands+1
+			r.found[r.shard], r.underWay = left[n:], r.underWay+n
 			r.send(r.shard, &peerproto.Resolve{As: r.As, Note: r.Note, Verdicts: left[:n]}, r.calls.env.Now+giveUpAfter, 0)
 		}
 	}
-	if r.errands == 0 {
+	if r.underWay == 0 {
 		r.done(r.stored, r.err)
 	}
+}
+
+// errandsWorth returns how many of a shard's verdicts the next errand takes.
+func errandsWorth(left []peerproto.Located) (n int) {
+	for batches := 0; n < min(len(left), verdictsAtOnce); n++ {
+		if n == 0 || left[n].Index != left[n-1].Index {
+			if batches++; batches > batchesPerErrand {
+				break
+			}
+		}
+	}
+	return n
 }
 
 // send has an errand done, after a pause, and again until its verdicts have the resolution.
@@ -120,7 +132,7 @@ func (r *resolving) send(shard int, m *peerproto.Resolve, giveUp, pause time.Dur
 		} else {
 			r.err = cmp.Or(r.err, in.Err())
 		}
-		r.stored, r.errands = r.stored+answer.Stored, r.errands-1
+		r.stored, r.underWay = r.stored+answer.Stored, r.underWay-len(m.Verdicts)
 		r.goOn()
 	}
 	r.calls.startErrand(e)

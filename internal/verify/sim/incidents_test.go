@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -244,8 +245,8 @@ func TestALateCopyOfAResolveUndoesNoLaterOne(t *testing.T) {
 	s.ack(s.home, ev("k", "c", "s", 1))
 	s.resolveAll(s.backup, "first")
 	held := 0
-	release := s.hold(func(_, _ *Node, frame []byte) bool { // the first try of each round
-		if !carries(frame, peerproto.KindResolve) {
+	release := s.hold(func(from, _ *Node, frame []byte) bool { // the first try of each of its rounds
+		if from != s.backup || !carries(frame, peerproto.KindResolve) {
 			return false
 		}
 		held++
@@ -300,4 +301,44 @@ func TestAnEndlessKeyKeepsItsOpenVerdictsAndShedsThoseBetweenThem(t *testing.T) 
 	k.age()
 	want(2, 0)
 	k.CheckCopies()
+}
+
+func TestAResolutionFromTheOtherSideOfACutIsHandedOver(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("on both sides", "c", "s", 1))
+	s.Run(time.Second)
+	s.cutOff(s.witness, s.spares[0])
+	s.ack(s.home, ev("on one", "c", "s", 1))
+	s.recoverAt(s.witness)
+	var asked request.Resolve
+	for _, v := range s.verdictsAt(s.home) {
+		if v.Open() {
+			asked = request.Resolve{IDs: append(asked.IDs, v.BinaryID()), As: "fixed", Note: "far side"}
+		}
+	}
+	result := errors.New("no answer")
+	s.resolve(s.home, asked, func(err error) { result = err })
+	s.Run(time.Second)
+	s.rejoin(nil)
+	all, _ := s.ReadResolved()
+	resolved := slices.DeleteFunc(all, func(v verdict.Verdict) bool { return v.Resolution.Unpack().Note != asked.Note })
+	if result != nil || len(resolved) != len(asked.IDs) || len(resolved) != 4 {
+		t.Errorf("%d of %d resolutions are left: %v", len(resolved), len(asked.IDs), result)
+	}
+}
+
+func TestTheLargestBatchTakesTheLongestNotes(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.putManyRules("")
+	for seq := uint64(100); seq > 0; seq-- { // the last one makes all ready
+		s.ack(s.home, ev("k", "b", "s", seq))
+	}
+	note, errands := strings.Repeat("n", verdict.MaxNoteBytes), s.count(peerproto.KindResolve)
+	s.resolveAll(s.backup, note)
+	s.wantNotes(slices.Repeat([]string{note}, 20_000)...)
+	if m, err := s.lookup(s.witness, "k"); len(m.Verdicts) != 20_000 || *errands > 30 {
+		t.Errorf("after %d errands, a lookup has %d verdicts: %v", *errands, len(m.Verdicts), err)
+	}
 }
