@@ -100,40 +100,53 @@ func appendTime(b []byte, unixMilli int64) []byte {
 // MarshalJSON gives what AppendJSON does.
 func (v Verdict) MarshalJSON() ([]byte, error) { return AppendJSON(nil, &v), nil }
 
-// UnmarshalJSON reads what AppendJSON wrote. Only the outcome must be there.
-func (v *Verdict) UnmarshalJSON(data []byte) error {
-	var in struct {
-		Rule, Entity, Key, Message string
-		Trigger                    event.ID
-		Expiry                     uint64
-		Outcome                    *Outcome
-		Reason                     *string
-		Labels, Annotations        map[string]string
-		FindingJSON
-		Set          string
-		Shadow       bool
-		Settled      bool
-		RulesVersion uint64 `json:"rules_version"`
-		Time         time.Time
-		Resolution   PackedResolution
-	}
-	if err := json.Unmarshal(data, &in); err != nil {
-		return err
-	}
-	if in.Outcome == nil {
+// JSON has the fields of a verdict's JSON, with no type that would slow the decoding of most.
+type JSON struct {
+	Rule    string   `json:"rule"`
+	Entity  string   `json:"entity"`
+	Key     string   `json:"key"`
+	Trigger event.ID `json:"trigger"`
+	Expiry  uint64   `json:"expiry"`
+	Outcome string   `json:"outcome"`
+	Reason  string   `json:"reason"`
+	Settled bool     `json:"settled"`
+	Message string   `json:"message"`
+	FindingJSON
+	Labels       map[string]string `json:"labels"`
+	Annotations  map[string]string `json:"annotations"`
+	Set          string            `json:"set"`
+	Shadow       bool              `json:"shadow"`
+	RulesVersion uint64            `json:"rules_version"`
+	Time         string            `json:"time"`
+	Resolution   PackedResolution  `json:"resolution"`
+}
+
+// Into replaces a verdict. Only the outcome must be there.
+func (in *JSON) Into(v *Verdict) (err error) {
+	if in.Outcome == "" {
 		return errors.New(`a verdict needs an "outcome"`)
 	}
 	*v = Verdict{
 		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger, Expiry: in.Expiry},
-		Outcome: *in.Outcome, Message: in.Message, Labels: LabelsOf(in.Labels), RulesVersion: in.RulesVersion,
+		Message: in.Message, Finding: in.Pack(), Labels: LabelsOf(in.Labels), RulesVersion: in.RulesVersion,
 		Annotations: LabelsOf(in.Annotations), Set: in.Set, Shadow: in.Shadow, Settled: in.Settled, Resolution: in.Resolution,
 	}
-	v.Finding = in.Pack()
-	if !in.Time.IsZero() {
-		v.UnixMilli = in.Time.UnixMilli()
+	if in.Reason != "" {
+		v.SetReasonCode(in.Reason)
 	}
-	if in.Reason != nil {
-		v.SetReasonCode(*in.Reason)
+	if v.Outcome, err = ParseOutcome(in.Outcome); err != nil || in.Time == "" {
+		return err
 	}
-	return nil
+	at, err := time.Parse(time.RFC3339, in.Time)
+	v.UnixMilli = at.UnixMilli()
+	return err
+}
+
+// UnmarshalJSON reads what AppendJSON wrote.
+func (v *Verdict) UnmarshalJSON(data []byte) error {
+	var in JSON
+	if err := json.Unmarshal(data, &in); err != nil {
+		return err
+	}
+	return in.Into(v)
 }

@@ -28,7 +28,7 @@ type resolving struct {
 	found   [][]peerproto.Located // by shard, less those that have had their errand
 
 	shard, underWay, stored int
-	err                    error
+	err                     error
 }
 
 // Resolve gives a resolution to verdicts that are not satisfied, and returns how many they are. If the error is a *request.Unresolvable, none has got it.

@@ -14,7 +14,6 @@ import (
 	json "github.com/goccy/go-json"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
@@ -81,27 +80,13 @@ type Verdicts struct {
 	verdict     verdict.Verdict
 }
 
-// verdictLine is any line of the stream, with no type that would slow decoding.
+// verdictLine is any line of the stream.
 type verdictLine struct {
-	ID           string            `json:"id"`
-	Rule         string            `json:"rule"`
-	Entity       string            `json:"entity"`
-	Key          string            `json:"key"`
-	Trigger      event.ID          `json:"trigger"`
-	Expiry       uint64            `json:"expiry"`
-	Outcome      string            `json:"outcome"`
-	Reason       string            `json:"reason"`
-	Message      string            `json:"message"`
-	Labels       map[string]string `json:"labels"`
-	Annotations  map[string]string `json:"annotations"`
-	Set          string            `json:"set"`
-	Shadow       bool              `json:"shadow"`
-	RulesVersion uint64            `json:"rules_version"`
-	Time         string            `json:"time"`
-	Cursor       string            `json:"cursor"`
-	Complete     bool              `json:"complete"`
-	Ready        *bool             `json:"ready"`
-	verdict.FindingJSON
+	ID string `json:"id"`
+	verdict.JSON
+	Cursor   string `json:"cursor"`
+	Complete bool   `json:"complete"`
+	Ready    *bool  `json:"ready"`
 }
 
 // Verdicts opens a stream on the first node that answers. Ending ctx ends a waiting Next.
@@ -286,21 +271,8 @@ func (s *Verdicts) readLine() (found bool, err error) {
 		s.takeCursor()
 		return false, s.checkReady()
 	}
-	v := &s.verdict
-	v.Entity, v.Key, v.Rule, v.Trigger, v.Message = line.Entity, line.Key, line.Rule, line.Trigger, line.Message
-	if v.Outcome, err = verdict.ParseOutcome(line.Outcome); err != nil {
+	if err := line.Into(&s.verdict); err != nil {
 		return false, err
-	}
-	v.SetReasonCode(line.Reason)
-	v.Expiry, v.Finding = line.Expiry, line.Pack()
-	v.Labels, v.Annotations, v.Set, v.Shadow = verdict.LabelsOf(line.Labels), verdict.LabelsOf(line.Annotations), line.Set, line.Shadow
-	v.RulesVersion, v.UnixMilli = line.RulesVersion, 0
-	if line.Time != "" {
-		at, err := time.Parse(time.RFC3339, line.Time)
-		if err != nil {
-			return false, err
-		}
-		v.UnixMilli = at.UnixMilli()
 	}
 	s.sinceCursor = append(s.sinceCursor, line.ID)
 	if _, repeat := s.repeats[line.ID]; repeat {

@@ -45,7 +45,7 @@ func (d digests) has(v verdict.Verdict) bool {
 	}
 	_, found := slices.BinarySearchFunc(d, digestOf(&v), digest.compare)
 	if !found { // files from before format 6 have digests of the whole text
-		_, found = slices.BinarySearchFunc(d, digestOfText(verdict.AppendJSON(nil, &v)), digest.compare)
+		_, found = slices.BinarySearchFunc(d, digestOfText(verdict.AppendJSON(nil, new(v.Bare()))), digest.compare)
 	}
 	return found
 }

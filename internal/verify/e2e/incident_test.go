@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
@@ -164,6 +165,12 @@ func TestAnIncidentIsClosed(t *testing.T) {
 		}
 	}
 	u.contains(u.run(0, "", "explain", "order", "o-25"), `"resolution":{"as":"fixed","note":"INC-42 <b>\"&\u001b[2J","time":"`)
+	stream, err := c.Nodes[0].Client().Verdicts(t.Context(), apiclient.Query{Outcomes: 1 << verdict.Violated, Filter: request.Filter{Resolved: true}})
+	u.must(err)
+	defer stream.Close()
+	if v, err := stream.Next(); err != nil || *v != fixed[v.ID()] {
+		t.Errorf("the stream that tables and the forwarder read has %+v (%v)", v, err)
+	}
 	left := idsOf(open())
 	u.eventually("only the five open verdicts fire", func() bool { return len(left) == 5 && slices.Equal(u.firing(alertmanager), left) })
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
@@ -161,7 +162,11 @@ func closeIncidents(seed uint64) error {
 	}) {
 		w.Failf("%d repairs have not ended: %s", open, w.describe())
 	}
-	_, _ = l.settle() // the world keeps the error
+	_, _ = l.settle()                // the world keeps the error
+	gaveUp, n := false, w.AnyReady() // a node or sender, for whose events no later token waits
+	for at := time.Duration(0); n != nil && at < n.clusterTime(); at += 10 * ms {
+		gaveUp = gaveUp || n.Core.Hearing(Entity, "k", at) == cluster.NeverHeard
+	}
 	check := func() []verdict.Verdict {
 		stored, _ := w.ReadResolved()
 		for _, o := range operators {
@@ -170,7 +175,7 @@ func closeIncidents(seed uint64) error {
 		for _, v := range stored {
 			as := v.Resolution.Unpack().As
 			if v.Rule == "shipped" && (v.Reason != verdict.Overdue || (as == verdict.Late) != repaired[v.Key] || !slices.Contains(before, v.Bare())) ||
-				repaired[v.Key] && (v.Rule == "paid" && v.Outcome != verdict.Satisfied || v.Rule == "whole" && v.Outcome != verdict.Violated && seed%2 == 0) {
+				repaired[v.Key] && (v.Rule == "paid" && v.Outcome != verdict.Satisfied || v.Rule == "whole" && v.Outcome != verdict.Violated && !gaveUp) {
 				w.Failf("%s, which was repaired (%t), has %s", v.Key, repaired[v.Key], verdict.AppendJSON(nil, &v))
 			}
 		}
@@ -180,8 +185,10 @@ func closeIncidents(seed uint64) error {
 	w.CheckFinding()
 	w.CheckCopies()
 	if seed%3 == 0 && !o.Files {
-		l.restore(w.backUpRunning(), len(w.View().Rules))
-		check()
+		if backup := w.backUpRunning(); w.Err() == nil {
+			l.restore(backup, len(w.View().Rules))
+			check()
+		}
 		return w.Err()
 	}
 	return w.checkOpenOutlast(stored)
