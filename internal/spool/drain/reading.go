@@ -45,7 +45,7 @@ func (s *Drainer) collect(gap time.Duration, patient bool) {
 	} else {
 		wait = gap
 	}
-	if s.config.Linger == 0 && s.pollCredit.again(count, gap) {
+	if s.config.Linger == 0 && (s.pollCredit.again(count, gap) || onBeat && count > 0) { // a look on the beat costs no more than a bell
 		p.armed.Store(true)
 		s.timer.Reset(wait)
 	} else {
