@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/causal"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -71,11 +70,18 @@ rules:
 }
 
 // A relay that starts late stands for one that has yet to read the row.
-func TestATypesFirstUnsealedEventIsNotMisjudged(t *testing.T) {
+func TestATypesFirstUnsealedEventIsDoubtedOnlyIfTheTypeIsListed(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
-	s.payPlainly("O1")
-	known.Bug(t, s.shipping("O1", "inconclusive"), "O1 is violated")
+	s.payPlainly("unlisted")
+	s.must(nil, s.shipping("unlisted", "violated"))
+
+	s = openShop(t, "10m", nil)
+	s.Exec("INSERT INTO rove.unsealed VALUES ('order', 'paid')")
+	s.Relay(s.cluster.URLs()...)
+	localtest.AwaitConnector(t, s.cluster.Nodes[0])
+	s.payPlainly("listed")
+	s.must(nil, s.shipping("listed", "inconclusive"))
 }
 
 func TestServicesThatTakeTurnsOnAKeyGiveItFewSources(t *testing.T) {

@@ -4,6 +4,8 @@ Each has two runs that give the cluster and every library the same input until a
 So a system must be wrong in one, or give up both. Giving up is what [a doubt that settles](settling-doubt.md) does, and it ended [seven other entries](#what-was-fixed-instead).
 It has a price: a race with the doubted event is `unordered` and no longer `violated`. These three stay because the second run is everyday use, so all such races would go unreported.
 
+A second reader agreed to all three, and they are on [the page of promises](../docs/concepts/promises.md#order).
+
 The rule is always that a release requires a payment.
 
 ## A type's very first SQL event with no seal
