@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"unsafe"
 )
 
@@ -85,6 +86,24 @@ func (r *Reader) Uint() (v uint64) {
 	}
 	r.Fail()
 	return 0
+}
+
+// Long is Uint for a number that usually has several bytes, such as a time. It reads them all at once.
+func (r *Reader) Long() uint64 {
+	const more = 0x8080808080808080
+	if r.Len() < 8 {
+		return r.Uint()
+	}
+	word := binary.LittleEndian.Uint64(r.data[r.at:])
+	ends := ^word & more
+	if ends == 0 {
+		return r.Uint()
+	}
+	r.at += uint32(bits.TrailingZeros64(ends)+1) / 8
+	word &= (ends ^ (ends - 1)) &^ more
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x000000000fffffff | word&0x0fffffff00000000>>4
 }
 
 // Below reads a varint that must be less than limit.

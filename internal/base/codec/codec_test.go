@@ -11,11 +11,16 @@ func FuzzUintReadsAsTheStandardLibraryDoes(f *testing.F) {
 	for _, seed := range [][]byte{nil, {0}, {0x7f, 1}, {0x80}, {0x80, 1}, high, append(high[:9:9], 1), append(high[:9:9], 2), append(high[:9:9], 0x81, 0)} {
 		f.Add(seed)
 	}
+	for shift := range 64 {
+		f.Add(append(Uint(nil, uint64(0xdeadbeefcafef00d)>>shift), high...))
+	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		want, n := binary.Uvarint(b)
-		r := NewReader(b)
-		if got := r.Uint(); got != want || (r.Err() == nil) != (n > 0) || n > 0 && r.Len() != len(b)-n {
-			t.Errorf("%x gave %d and %v with %d bytes left, want %d from %d bytes", b, got, r.Err(), r.Len(), want, n)
+		for _, read := range []func(*Reader) uint64{(*Reader).Uint, (*Reader).Long} {
+			r := NewReader(b)
+			if got := read(&r); got != want || (r.Err() == nil) != (n > 0) || n > 0 && r.Len() != len(b)-n {
+				t.Errorf("%x gave %d and %v with %d bytes left, want %d from %d bytes", b, got, r.Err(), r.Len(), want, n)
+			}
 		}
 	})
 }

@@ -345,7 +345,7 @@ func (m *Monitor) decodeAbsent(r *codec.Reader) (place, bool) {
 }
 
 func decodeDeadline(r *codec.Reader) time.Duration {
-	d := r.Uint()
+	d := r.Long()
 	if d > math.MaxInt64 {
 		r.Fail()
 	}
@@ -359,7 +359,8 @@ func (m *Monitor) takeTime() time.Time {
 }
 
 func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
-	w := waiter{start: m.offset(r) - 1, time: m.takeTime(), emitted: m.nextLate, earlier: m.instances.nextEarly}
+	w := m.waiting.next()
+	w.start, w.time, w.emitted, w.earlier = m.offset(r)-1, m.takeTime(), m.nextLate, m.instances.nextEarly
 	m.nextLate, m.instances.nextEarly = 0, 0
 	var ok bool
 	if w.at, ok = m.decodeAbsent(r); !ok {
@@ -388,7 +389,7 @@ func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 		m.timers.push(timer{w.deadline, waiterTimer, len(m.waiting.waiters)})
 	}
 	m.events++
-	m.waiting.enter(w)
+	m.waiting.enter()
 	m.remember(w.at, w.digest)
 }
 

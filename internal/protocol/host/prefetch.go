@@ -52,6 +52,12 @@ func (h *Host) prefetchFor(events []event.Event) []name {
 		w.names[i].hash = hashKey(w.names[i].key)
 		w.hashes = append(w.hashes, w.names[i].hash)
 	}
+	for _, v := range h.spare[max(0, len(h.spare)-len(events)):] {
+		prefetch.Value(&v.events)
+	}
+	for _, id := range h.residents.free[max(0, len(h.residents.free)-len(events)/2):] {
+		prefetch.Value(h.residents.at(id))
+	}
 	h.prefetch()
 	return w.names
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/prefetch"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/protocol/replication"
@@ -10,50 +11,55 @@ import (
 
 // prefetching is the memory of Prefetch.
 type prefetching struct {
-	seats  []*seat
-	keys   []string // for each of the seats, or ""
+	asked  []asked
+	seats  []*seat // each once
 	groups []*replication.Group
+}
+
+// asked is a monitor that a message is about.
+type asked struct {
+	seat *seat
+	key  string
 }
 
 // Prefetch brings what some messages will need into the processor's cache. It changes nothing.
 func (s *Set) Prefetch(messages [][]byte) {
 	p := &s.prefetching
+	var seen [cluster.MaxShards / 64]uint64
 	for _, message := range messages {
-		switch message[0] {
-		case peerproto.KindAcquire, peerproto.KindCommit:
-			r := codec.NewReader(message[1:])
-			shard := peerproto.ReadRoute(&r).Shard
-			s.expect(shard, r.View())
+		if message[0] != peerproto.KindAcquire && message[0] != peerproto.KindCommit {
+			continue
+		}
+		r := codec.NewReader(message[1:])
+		shard := peerproto.ReadRoute(&r).Shard
+		if shard >= len(s.seats) || s.seats[shard] == nil {
+			continue
+		}
+		st, key := s.seats[shard], r.View()
+		if p.asked = append(p.asked, asked{st, key}); seen[shard/64]&(1<<(shard%64)) == 0 {
+			seen[shard/64] |= 1 << (shard % 64)
+			p.seats = append(p.seats, st)
+			prefetch.Value(st)
 		}
 	}
-	for i, st := range p.seats {
-		p.groups = append(p.groups, st.log)
-		if p.keys[i] != "" {
-			st.replica.ExpectRead(p.keys[i])
+	for _, st := range p.seats {
+		if p.groups = append(p.groups, st.log); st.home != nil {
 			prefetch.Value(st.placement)
-		}
-		if st.home != nil {
 			prefetch.Value(st.home)
+			prefetch.Value(&st.timers.lead)
 			st.replica.PrefetchTail()
 		}
 	}
 	replication.PrefetchGroups(p.groups)
-	s.disk.Prefetch()
-	for i, st := range p.seats {
-		if h := st.home; h != nil && p.keys[i] != "" {
-			h.waitQueues.index.Prefetch(uint32(replica.HashKey(p.keys[i])))
-			prefetch.Next(h.waiters)
+	for _, a := range p.asked {
+		if a.seat.replica.ExpectRead(a.key); a.seat.home != nil {
+			a.seat.home.waitQueues.index.Prefetch(uint32(replica.HashKey(a.key)))
+			prefetch.Next(a.seat.home.waiters)
 		}
 	}
-	clear(p.keys)
-	p.seats, p.keys, p.groups = p.seats[:0], p.keys[:0], p.groups[:0]
-}
-
-func (s *Set) expect(shard int, key string) {
-	if shard < len(s.seats) && s.seats[shard] != nil {
-		prefetch.Value(s.seats[shard])
-		s.prefetching.seats, s.prefetching.keys = append(s.prefetching.seats, s.seats[shard]), append(s.prefetching.keys, key)
-	}
+	s.disk.Prefetch()
+	clear(p.asked)
+	p.asked, p.seats, p.groups = p.asked[:0], p.seats[:0], p.groups[:0]
 }
 
 // prefetchEntries is for groups whose committed entries are about to be applied.
