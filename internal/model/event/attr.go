@@ -26,7 +26,7 @@ func Attr(attrs []byte, name string) (value []byte) {
 			found, _ = unescape(room[:0], found)
 		}
 		start := skipSpace(attrs, skipSpace(attrs, end)+1)
-		_, i = scanValue(attrs, start, 0)
+		_, i = scanValue(attrs, start)
 		if i < 0 {
 			break
 		}
@@ -52,7 +52,7 @@ func Members(object []byte) iter.Seq2[string, []byte] {
 				return
 			}
 			start := skipSpace(after, skipSpace(after, 0)+1)
-			_, end := scanValue(after, start, 0)
+			_, end := scanValue(after, start)
 			name, _ := Unquote(quoted)
 			if end < 0 || !yield(name, after[start:end:end]) {
 				return
@@ -65,7 +65,7 @@ func Members(object []byte) iter.Seq2[string, []byte] {
 // CheckJSON returns the one JSON value that text holds, without the space around it, or else nil.
 func CheckJSON(text []byte) []byte {
 	start := skipSpace(text, 0)
-	if _, end := scanValue(text, start, 0); end >= 0 && skipSpace(text, end) == len(text) {
+	if _, end := scanValue(text, start); end >= 0 && skipSpace(text, end) == len(text) {
 		return text[start:end]
 	}
 	return nil

@@ -22,14 +22,14 @@ func (e *Event) FormerDigests() FormerDigests {
 	if e.Trimmed != nil {
 		return e.Trimmed.Former
 	}
-	if len(e.Attrs) == 0 {
+	if !e.Irregular {
 		return FormerDigests{e.Digest, e.Digest}
 	}
 	rounded := make([]byte, 0, 1024)
 	for i := 0; i < len(e.Attrs); {
 		rounded, i = appendRounded(rounded, e.Attrs, i)
 	}
-	present, _ := scanValue(e.Attrs, skipSpace(e.Attrs, 0), 0)
+	present, _ := scanValue(e.Attrs, skipSpace(e.Attrs, 0))
 	digestOf := func(attrs []byte) uint64 {
 		if h, _ := summedHash(Token(attrs)); h != present && h != 0 {
 			return e.digestWith(h)
@@ -47,7 +47,7 @@ func (e *Event) FormerDigests() FormerDigests {
 func summedHash(token, rest []byte) (h uint64, after []byte) {
 	open := at(token, 0)
 	if open != '{' && open != '[' {
-		h, _ = scanValue(token, 0, 0)
+		h, _ = scanValue(token, 0)
 		return h, rest
 	}
 	if open == '[' {

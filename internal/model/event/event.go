@@ -70,6 +70,8 @@ type Event struct {
 	Resumes bool
 	// Unsure says that the event may have more past than is recorded. So does Lost in After.
 	Unsure bool
+	// Irregular is set with Digest, if Attrs may have an escape, a name twice or a number that no double holds. Only then can its FormerDigests differ.
+	Irregular bool
 	// Hint is the node where the sender believes that the monitor last ran, or 0.
 	Hint uint32
 	// Digest hashes the values of Type, After and Attrs, whatever their spelling.

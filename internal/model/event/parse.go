@@ -86,9 +86,9 @@ func (p *Parser) Parse(line []byte, e *Event) error {
 		case "after":
 			e.After, i, err = p.after(line, i)
 		case "attrs":
-			e.Attrs, attrs, i, err = parseAttrs(line, i)
+			attrs, i, err = e.parseAttrs(line, i)
 		default:
-			_, i = scanValue(line, i, 0)
+			_, i = scanValue(line, i)
 			if i < 0 {
 				return syntaxError(line, ^i)
 			}
@@ -196,20 +196,21 @@ func parseSeq(b []byte, i int, field string) (seq uint64, next int, err error) {
 	return n.bits, next, nil
 }
 
-// parseAttrs reads an object and its hash. Null and {} give no attributes.
-func parseAttrs(b []byte, i int) (attrs []byte, hash uint64, next int, err error) {
-	if at(b, i) != '{' {
+// parseAttrs reads an object into Attrs, and returns its hash. Null and {} give no attributes.
+func (e *Event) parseAttrs(b []byte, i int) (hash uint64, next int, err error) {
+	if e.Attrs, e.Irregular = nil, false; at(b, i) != '{' {
 		next, err = onlyNull(b, i, `"attrs"`, "an object")
-		return nil, emptyObject, next, err
+		return emptyObject, next, err
 	}
-	hash, next = scanObject(b, i, 0)
+	var s scanner
+	hash, next = s.object(b, i, 0)
 	if next < 0 {
-		return nil, 0, 0, syntaxError(b, ^next)
+		return 0, 0, syntaxError(b, ^next)
 	}
 	if b[skipSpace(b, i+1)] != '}' {
-		attrs = b[i:next:next]
+		e.Attrs, e.Irregular = b[i:next:next], s.irregular
 	}
-	return attrs, hash, next, nil
+	return hash, next, nil
 }
 
 // setOptional takes a field that most events lack, and ignores unknown ones.
@@ -250,7 +251,7 @@ func onlyNull(b []byte, i int, field, want string) (next int, err error) {
 }
 
 func wrongValue(b []byte, i int, field, want string) error {
-	_, next := scanValue(b, i, 0)
+	_, next := scanValue(b, i)
 	switch {
 	case next < 0:
 		return syntaxError(b, ^next)

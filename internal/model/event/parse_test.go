@@ -236,3 +236,22 @@ func TestDigestMergesNoValues(t *testing.T) {
 		t.Error("two spellings of one long number differ")
 	}
 }
+
+func FuzzOnlyIrregularEventsHaveFormerDigests(f *testing.F) {
+	for _, attrs := range []string{
+		`{"a":1,"b":[2.5,"é",{"c":null}]}`, `{"a":1,"a":2}`, `{"a":[{"b":1,"b":2}]}`, `{"a":"\ud800"}`, `{"\udc00":1}`,
+		`{"a":[0.12345678901234567890123]}`, `{"a":123456789012345678901234567890}`, `{"a":9007199254740993}`, `{"a":1e400}`,
+	} {
+		f.Add(attrs)
+	}
+	f.Fuzz(func(t *testing.T, attrs string) {
+		e := Event{Entity: "e", Key: "k", Type: "t", ID: ID{Source: "s", Seq: 1}, Attrs: []byte(attrs)}
+		if e.Seal() != nil || len(e.Attrs) == 0 {
+			return
+		}
+		worked := e
+		if worked.Irregular = true; e.FormerDigests() != worked.FormerDigests() {
+			t.Errorf("%s passes for regular, and has the former digests %x", attrs, worked.FormerDigests())
+		}
+	})
+}

@@ -130,16 +130,23 @@ func scanString(b []byte, i int) (h uint64, next int, escaped bool) {
 	return h, next, false
 }
 
-// scanValue reads any value. depth counts the arrays and objects around it.
-func scanValue(b []byte, i, depth int) (h uint64, next int) {
+// scanValue reads any value.
+func scanValue(b []byte, i int) (h uint64, next int) { return new(scanner).value(b, i, 0) }
+
+// scanner notes whether its text is Irregular.
+type scanner struct{ irregular bool }
+
+// value is scanValue. depth counts the arrays and objects around it.
+func (s *scanner) value(b []byte, i, depth int) (h uint64, next int) {
 	switch at(b, i) {
 	case '"':
-		h, next, _ = scanString(b, i)
+		h, next, escaped := scanString(b, i)
+		s.irregular = s.irregular || escaped
 		return h, next
 	case '{':
-		return scanObject(b, i, depth)
+		return s.object(b, i, depth)
 	case '[':
-		return scanArray(b, i, depth)
+		return s.array(b, i, depth)
 	case 't':
 		return hashTrue, scanWord(b, i, "true")
 	case 'f':
@@ -148,6 +155,7 @@ func scanValue(b []byte, i, depth int) (h uint64, next int) {
 		return hashNull, scanWord(b, i, "null")
 	}
 	n, next := scanNumber(b, i)
+	s.irregular = s.irregular || n.kind == seedDigits
 	return mix(n.kind, n.bits), next
 }
 
@@ -161,8 +169,8 @@ func scanWord(b []byte, i int, word string) int {
 // emptyObject is the hash of {}, and of attributes that are left out.
 var emptyObject = mix(seedObject, 0)
 
-// scanObject adds up its members' hashes, so that their order does not count. Of two with one name, only the last does.
-func scanObject(b []byte, i, depth int) (h uint64, next int) {
+// object adds up its members' hashes, so that their order does not count. Of two with one name, only the last does.
+func (s *scanner) object(b []byte, i, depth int) (h uint64, next int) {
 	if depth >= MaxDepth {
 		return 0, ^i
 	}
@@ -178,8 +186,9 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 		}
 		name, next := plainString(b, i)
 		if next == 0 {
-			name, next, _ = otherString(b, i)
-			if next < 0 {
+			var escaped bool
+			name, next, escaped = otherString(b, i)
+			if s.irregular = s.irregular || escaped; next < 0 {
 				return 0, next
 			}
 		}
@@ -196,7 +205,7 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 			value, next = plainString(b, i+1)
 		}
 		if next == 0 {
-			value, next = scanValue(b, skipSpace(b, i+1), depth+1)
+			value, next = s.value(b, skipSpace(b, i+1), depth+1)
 			if next < 0 {
 				return 0, next
 			}
@@ -214,6 +223,7 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 		case ',':
 			i = skipSpace(b, i+1)
 		case '}':
+			s.irregular = s.irregular || mayRepeat
 			return hashMembers(members, mayRepeat), i + 1
 		default:
 			return 0, ^i
@@ -246,7 +256,7 @@ func hashMembers(members []member, mayRepeat bool) uint64 {
 	return mix(seedObject, sum)
 }
 
-func scanArray(b []byte, i, depth int) (h uint64, next int) {
+func (s *scanner) array(b []byte, i, depth int) (h uint64, next int) {
 	if depth >= MaxDepth {
 		return 0, ^i
 	}
@@ -257,7 +267,7 @@ func scanArray(b []byte, i, depth int) (h uint64, next int) {
 	}
 	for {
 		var item uint64
-		item, i = scanValue(b, i, depth+1)
+		item, i = s.value(b, i, depth+1)
 		if i < 0 {
 			return 0, i
 		}

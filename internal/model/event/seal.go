@@ -40,18 +40,19 @@ func (e *Event) Seal() error {
 		return errors.New("the entity, key, type and sources must be UTF-8")
 	}
 	hash := emptyObject
-	if len(e.Attrs) > 0 {
-		attrs, h, next, err := parseAttrs(e.Attrs, skipSpace(e.Attrs, 0))
+	if attrs := e.Attrs; len(attrs) > 0 {
+		h, next, err := e.parseAttrs(attrs, skipSpace(attrs, 0))
 		if err == nil {
-			err = endOfText(e.Attrs, next)
+			err = endOfText(attrs, next)
 		}
 		if err != nil {
+			e.Attrs = attrs
 			return fmt.Errorf("in the attributes: %w", err)
 		}
-		e.Attrs, hash = attrs, h
+		hash = h
 	}
 	if len(e.Time) > 0 {
-		_, next := scanValue(e.Time, skipSpace(e.Time, 0), 0)
+		_, next := scanValue(e.Time, skipSpace(e.Time, 0))
 		if err := endOfText(e.Time, next); err != nil {
 			return fmt.Errorf("in the time: %w", err)
 		}

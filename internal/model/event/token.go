@@ -9,7 +9,7 @@ func Token(text []byte) (token, rest []byte) {
 	}
 	end := start + 1
 	if c := at(text, start); c != '[' && c != ']' && c != '{' && c != '}' {
-		_, end = scanValue(text, start, 0)
+		_, end = scanValue(text, start)
 	}
 	if end < 0 {
 		return nil, nil
