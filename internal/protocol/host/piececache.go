@@ -115,7 +115,7 @@ func (h *Host) dropPieceCache(key string) (bytes int) {
 	case s.idle():
 		h.residents.forget(s)
 	default:
-		s.loaded = nil
+		s.loaded, s.unloaded = nil, nil
 	}
 	return bytes
 }

@@ -30,7 +30,7 @@ type question struct {
 // fetch asks the home for the pieces or rows that a fold lacked, and then has it done again.
 func (h *Host) fetch(s *resident, m *monitor.Monitor) {
 	h.pieceCaches.keep(s.key(), m, h.env.Now)
-	if s.loaded = nil; h.fetchRows(s, m) {
+	if s.unload(); h.fetchRows(s, m) {
 		return
 	}
 	s.wanted = m.Wanted()
