@@ -24,6 +24,9 @@ Two runs leave the same disks. In one, the lost nodes committed those entries an
 The entry follows the new leader's first one, and the shard serves nobody until it is applied. Readers' cursors were already cut back to the same index.
 It spares what the catalog describes, since some leader had committed that. So the catalog's counts stay right. It needs format 6.
 
+That closed only one way in. Tables that are set aside take in their whole log, and are handed over after a reset, so the same pass came from a returning home and from a spare's log.
+Such tables now note how many entries were undecided, and those batches are handed over with no pass. `rove salvage` still prints them as they are.
+
 Deadlines are not held up. They judge only events that a monitor had before the loss.
 
-**Tests.** `TestARefusedEventWaitsForTheRulesAfterARecovery` and `TestHostsThatHaveNotHeardOfARestoreGetNothingJudged`. `TestAnEventThatAHomeLoggedAsItWasCutOffDoesNotPass` has the first seconds.
+**Tests.** `TestARefusedEventWaitsForTheRulesAfterARecovery` and `TestHostsThatHaveNotHeardOfARestoreGetNothingJudged`. `TestAnEventThatAHomeLoggedAsItWasCutOffDoesNotPass` and `TestAnUndecidedPassIsNotHandedOver` have the first seconds.

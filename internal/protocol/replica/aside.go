@@ -55,7 +55,7 @@ func (r *Replica) setAside(next place) {
 	if next == 0 {
 		d.asideAt(r.shard, p.asides[len(p.asides)-1]).merge(d.asideAt(r.shard, asidePlace{place: r.place}))
 	} else {
-		d.asideAt(r.shard, asidePlace{place: r.place}).setExtent(Extent{r.End()})
+		d.asideAt(r.shard, asidePlace{place: r.place}).setExtent(Extent{r.End(), r.End() - r.Applied()})
 		for kind := asideTables; kind < tableCount; kind++ {
 			d.Clear(r.place.space(r.shard, kind))
 		}
@@ -172,9 +172,9 @@ func (a *Aside) CatalogRecord(key string) []byte {
 	return a.tables.disk.Get(a.tables.batches, catalogPrefix+key)
 }
 
-// Extent says that the batches through End are at their indexes in the log.
+// Extent says that the batches through End are at their indexes in the log, of which so many last entries were not known to be decided.
 // It is zero if an earlier release set the tables aside.
-type Extent struct{ End uint64 }
+type Extent struct{ End, Undecided uint64 }
 
 const extentKey = "A" // in the catalog
 
@@ -182,11 +182,15 @@ const extentKey = "A" // in the catalog
 func (a *Aside) Extent() Extent {
 	in := codec.NewReader(a.CatalogRecord(extentKey))
 	in.Uint() // unused
-	return Extent{in.Uint()}
+	e := Extent{End: in.Uint()}
+	if in.Len() > 0 {
+		e.Undecided = in.Uint()
+	}
+	return e
 }
 
 func (a *Aside) setExtent(e Extent) {
-	a.tables.editCatalog(Edits{}.Set(extentKey, codec.Uint([]byte{0}, e.End)))
+	a.tables.editCatalog(Edits{}.Set(extentKey, codec.Uint(codec.Uint([]byte{0}, e.End), e.Undecided)))
 }
 
 // merge copies the monitors and verdicts of newer tables into these. It holds the node up, and is for when no place is free.
@@ -198,7 +202,8 @@ func (a *Aside) merge(newer *Aside) {
 		last = binary.BigEndian.Uint64(codec.Unview(key))
 		return true
 	})
-	a.setExtent(Extent{min(a.Extent().End, last)})
+	e := a.Extent()
+	a.setExtent(Extent{min(e.End, last), e.Undecided - min(e.Undecided, e.End-min(e.End, last))})
 	for from, more := "", true; more; {
 		var monitors Headers
 		for monitors, more = newer.Monitors(from, perScan); !monitors.Empty(); {

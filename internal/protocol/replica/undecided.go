@@ -26,13 +26,34 @@ func (b Batch) rewritten(change func(verdict.Verdict) verdict.Verdict) Batch {
 	return Batch{b.Index, own(b.Key), b.Previous, verdicts}
 }
 
+// retracted returns a copy of a batch's verdicts with no pass.
+func retracted(b Batch) []byte {
+	_, unstamped := peerproto.CutStamp(b.Verdicts)
+	verdicts := slices.Clone(b.Verdicts[:len(b.Verdicts)-len(unstamped)])
+	for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
+		verdicts = verdict.AppendBinary(verdicts, new(Retracted(v)))
+	}
+	return verdicts
+}
+
 // retractPasses applies a Retract entry.
 func (r *Replica) retractPasses(after uint64) {
 	var changed []Batch
 	for b := range r.Batches(after) {
-		changed = append(changed, b.rewritten(Retracted))
+		changed = append(changed, Batch{b.Index, own(b.Key), b.Previous, retracted(b)})
 	}
 	for _, b := range changed {
 		r.storeBatch(b)
 	}
+}
+
+// ToHandOver returns a copy of a batch, which has no pass if its entry was undecided. The tables have that extent.
+func (a *Aside) ToHandOver(index uint64, e Extent) Batch {
+	b := a.Batch(index)
+	if e.End-e.Undecided < index && index <= e.End {
+		b.Verdicts = retracted(b)
+	} else {
+		b.Verdicts = slices.Clone(b.Verdicts)
+	}
+	return b
 }

@@ -42,11 +42,9 @@ func (g *Group) EndReset() (blank bool) {
 	return true
 }
 
-// jump applies the whole log, sets aside what it holds, and goes on from a far index. So no other log matches this one,
+// jump sets aside what the log holds, and goes on from a far index. So no other log matches this one,
 // and the other members are copied to afresh.
 func (g *Group) jump(index uint64) {
-	g.commit = g.log.end()
-	g.apply()
 	g.keepCopy()
 	g.write(g.promised.Append(codec.Uint(g.beginRecord(recordJump), index)))
 	g.redoRestartLog(index, g.promised)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -105,6 +104,7 @@ func (s *Set) offer(o *handover) {
 // read returns the offer at the cursor, which is the same each time, and notes where the next begins.
 func (o *handover) read() (m peerproto.Strays, batches, size int) {
 	m.ID = o.id
+	extent := o.tables.Extent()
 	monitors, more := o.tables.Monitors(o.at.key, straysPerOffer)
 	for !monitors.Empty() {
 		if size >= offerBytes {
@@ -118,8 +118,8 @@ func (o *handover) read() (m peerproto.Strays, batches, size int) {
 		}
 		seeks := key == o.at.key && o.at.seeks
 		for index != 0 && batches < batchesPerOffer && size < offerBytes {
-			b := o.tables.Batch(index)
-			stray.Batches = append(stray.Batches, bytes.Clone(b.Verdicts))
+			b := o.tables.ToHandOver(index, extent)
+			stray.Batches = append(stray.Batches, b.Verdicts)
 			index, batches, size = b.Previous, batches+1, size+len(b.Verdicts)
 		}
 		if index != 0 && len(m.Monitors) > 0 { // a monitor should come in one offer with its mark

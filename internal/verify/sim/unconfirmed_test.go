@@ -133,3 +133,37 @@ func TestARestoreThatACursorShowsHasTheRulesConfirmedOnce(t *testing.T) {
 	s.showCursor(cursor)
 	s.ack(s.home, ev("later", "a", "s", 1))
 }
+
+// The shard goes on from no tables, so the entry comes by a handover: from a machine that returns, or from a spare's log.
+func TestAnUndecidedPassIsNotHandedOver(t *testing.T) {
+	for name, spareSurvives := range map[string]bool{"the home returns": false, "a spare survives": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := stageOfNine(t)
+			s.putRules(laxRules)
+			s.ack(s.home, ev("decided", "a", "s", 1))
+			s.Run(2 * time.Second)
+			apart := []*Node{s.home, s.spares[0]}
+			s.Net.Blocked = func(from, to *Node, _ []byte) bool { return slices.Contains(apart, from) != slices.Contains(apart, to) }
+			s.submit(s.home, ev("k", "a", "s", 1))
+			s.Run(300 * ms)
+			destroy(s.backup, s.witness, s.spares[1])
+			if s.home.PowerOff(); !spareSurvives {
+				destroy(s.spares[0])
+			}
+			s.Net.Blocked = nil
+			s.Run(5 * time.Second)
+			s.recoverAt(s.AnyReady())
+			if !spareSurvives {
+				s.home.Start()
+			}
+			s.Run(30 * time.Second)
+			if got := s.outcomesOf("k", "r"); slices.Contains(got, verdict.Satisfied) {
+				t.Errorf("the undecided entry has given %v", got)
+			}
+			if got := s.outcomesOf("decided", "r"); !spareSurvives && !slices.Contains(got, verdict.Satisfied) {
+				t.Errorf("the decided entry has given %v", got)
+			}
+		})
+	}
+}
