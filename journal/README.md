@@ -264,6 +264,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [reigns](reigns.md) | How a cursor knows which verdicts a reset has kept. | superseded by [a-cursor-is-exact-or-gone](a-cursor-is-exact-or-gone.md) |
 | [verdicts-that-come-twice](verdicts-that-come-twice.md) | Which verdicts can come twice after a recover. | partly superseded by [cursors-that-remember-lost-logs](cursors-that-remember-lost-logs.md) |
 | [finding-verdicts](finding-verdicts.md) | The index behind searches and summaries. | current |
+| [closing-an-incident](closing-an-incident.md) | Resolutions, late answers and tokens for repairs. | current |
 | [the-cause-of-a-verdict](the-cause-of-a-verdict.md) | How a verdict gets its cause and services. | current |
 | [cursors-that-remember-lost-logs](cursors-that-remember-lost-logs.md) | No repeats after a recover. | superseded by [a-cursor-is-exact-or-gone](a-cursor-is-exact-or-gone.md) |
 | [a-cursor-is-exact-or-gone](a-cursor-is-exact-or-gone.md) | Why a cursor may repeat verdicts after a 410, and when it proves a restore. | current |

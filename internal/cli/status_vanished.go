@@ -18,7 +18,7 @@ type vanishedProcess struct {
 	Message string `json:"message"`
 }
 
-// recentlyVanished returns the latest few. A cluster that is in trouble has more urgent things to show, and gives none.
+// recentlyVanished returns the latest few that are not resolved. A cluster that is in trouble has more urgent things to show, and gives none.
 func recentlyVanished(ctx context.Context, client *apiclient.Client, state *schema.Cluster) (processes []vanishedProcess) {
 	const most, patience = 10, 2 * time.Second
 	if state.Problem != "" || state.RulesVersion == 0 || state.Format < cluster.SixthFormat {
@@ -26,7 +26,7 @@ func recentlyVanished(ctx context.Context, client *apiclient.Client, state *sche
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	newest, _ := client.Newest(ctx, request.Filter{Entity: event.ProcessEntity, Outcomes: 1 << verdict.Inconclusive}, most)
+	newest, _ := client.Search(ctx, request.Filter{Entity: event.ProcessEntity, Outcomes: 1 << verdict.Inconclusive, Open: true}, "", most)
 	for _, v := range newest.Verdicts {
 		processes = append(processes, vanishedProcess{v.Key, v.Message})
 	}
