@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	briefRules     = "entity: parcel\nends: [released]\nrules:\n  - {name: paid-first, when: released, require: paid}\n"
+	briefRules     = "entity: parcel\nends: [released]\nrules:\n  - {name: not-seized, when: released, forbid: seized}\n" // an open verdict would be kept anyway
 	releaseLine    = `{"entity":"parcel","key":"P1","type":"released","source":"depot","seq":1}`
 	briefRetention = 4 * time.Second
 )

@@ -20,7 +20,8 @@ import (
 func TestARowThatIsRepeatedAfterItsKeyExpired(t *testing.T) {
 	t.Parallel()
 	db := pgtest.StartFollowed(t, "SELECT rove.emit('parcel', 'sent', 'released'); SELECT rove.emit('parcel', 'unsent', 'released')")
-	node := localtest.Start(t, rules+"ends: [released]\n", "--retain", "3s", "--shards", "4").Nodes[0].Client()
+	const satisfied = "{entity: parcel, ends: [released], rules: [{name: not-seized, when: released, forbid: seized}]}" // an open verdict would keep its key
+	node := localtest.Start(t, satisfied, "--retain", "3s", "--shards", "4").Nodes[0].Client()
 	var line string
 	if err := db.DB.QueryRow("SELECT event FROM rove.outbox WHERE event::text NOT LIKE '%unsent%'").Scan(&line); err != nil {
 		t.Fatal(err)
