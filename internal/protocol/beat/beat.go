@@ -3,12 +3,13 @@
 //
 // It only ever puts work off, so nothing that is safe depends on it, or on the clocks. Its invariants are these:
 //
-//   - An event waits once. None is held beyond the age of a period and a wave.
+//   - An event waits once. None is held beyond the age of a period and two leads.
 //   - Nothing is held for a sender that waits.
-//   - A node is never deaf for longer than a step, or than the lead before a beat.
+//   - A node is never deaf for longer than two steps, or than the lead before a beat.
 package beat
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -32,12 +33,14 @@ const (
 )
 
 const (
-	// A step has time for its work, for a frame's way, and for the clocks to differ by as much again. It is a whole number of grains, so that all nodes get the same.
-	stepWork, grain = time.Millisecond, 500 * time.Microsecond
-	// A period has room for so many steps, or else there are none.
-	leastSteps = steps + steps/2
+	// A leg has time for its work, and for a frame's way with a third to spare. It is a whole number of grains, so that all nodes get the same.
+	legWork, grain = 1500 * time.Microsecond, 500 * time.Microsecond
+	// Where a wave would outlast the period, there are no steps. A busy node then begins at most looseStrides iterations in a period.
+	looseStrides = 16
 	// The round trip is the least in one or two tripWindows, since steps and queues only ever add to it.
 	tripWindow = 2 * time.Second
+	// Where few pings fall between waves, no node rests for the last listenFor of each window.
+	listenFor = limits.Heartbeat + 2*limits.Tick
 	// A node keeps step once it has had steppingInputs in a beat, until it has had fewer in quietBeats. With fewer, it wakes less without steps.
 	steppingInputs, quietBeats = 10, 4
 	// A node that is off the beat and has crowdInputs in a tick begins its iterations at least leastStride apart.
@@ -56,7 +59,9 @@ const (
 
 // Beat is one node's. All its times are cluster times.
 type Beat struct {
-	period, step time.Duration
+	period, leg, step time.Duration
+	ahead             time.Duration // of the clock that the beat goes by
+	distant, seated   bool
 
 	trips      [2]time.Duration // the least in this window, and in the last
 	tripsUntil time.Duration
@@ -73,25 +78,45 @@ type Beat struct {
 // New returns a beat of a period. With 0, nothing waits for one.
 func New(period time.Duration) Beat { return Beat{period: period} }
 
-// Period is the time from one beat to the next, or 0.
-func (b *Beat) Period() time.Duration { return b.period }
-
 // Step is how long one is. It is 0 if the nodes are too far apart for steps.
 func (b *Beat) Step() time.Duration { return b.step }
 
 func (b *Beat) wave() time.Duration { return steps * b.step }
 
-// Next is the first beat after a time. It needs a period.
-func (b *Beat) Next(now time.Duration) time.Duration { return now.Truncate(b.period) + b.period }
-
-// Tick is due every limits.Tick, with the usual round trip between nodes.
-func (b *Beat) Tick(now, roundTrip time.Duration) {
-	b.crowded, b.inTick = b.inTick >= crowdInputs, 0
-	if now >= b.tripsUntil {
-		b.trips, b.tripsUntil = [2]time.Duration{roundTrip, b.trips[0]}, now.Truncate(tripWindow)+tripWindow
+// Period is the time from one beat to the next. It is 0 if events wait for none.
+func (b *Beat) Period() time.Duration {
+	if b.distant {
+		return 0
 	}
-	b.trips[0] = min(b.trips[0], roundTrip)
-	if b.step = stepWork + grain + min(b.trips[0], b.trips[1]).Truncate(grain); leastSteps*b.step > b.period {
+	return b.period
+}
+
+// began is the last beat by a time.
+func (b *Beat) began(now time.Duration) time.Duration {
+	return now - (now-b.ahead%b.period+b.period)%b.period
+}
+
+// Next is the first beat after a time. It needs a period.
+func (b *Beat) Next(now time.Duration) time.Duration { return b.began(now) + b.period }
+
+// Place is what a node knows of where it stands.
+type Place struct {
+	// RoundTrip is the usual one between nodes, and Ahead how far this one's cluster time is ahead of the common one.
+	RoundTrip, Ahead time.Duration
+	// Seated says that it keeps a log. One that does not has no part in most steps.
+	Seated bool
+}
+
+// Tick is due every limits.Tick.
+func (b *Beat) Tick(now time.Duration, p Place) {
+	b.crowded, b.inTick, b.ahead, b.seated = b.inTick >= crowdInputs, 0, p.Ahead, p.Seated
+	if now >= b.tripsUntil {
+		b.trips, b.tripsUntil = [2]time.Duration{p.RoundTrip, b.trips[0]}, now.Truncate(tripWindow)+tripWindow
+	}
+	b.trips[0] = min(b.trips[0], p.RoundTrip)
+	trip := min(b.trips[0], b.trips[1])
+	b.leg, b.distant = legWork+(trip*2/3).Truncate(grain), trip >= limits.Beat // its verdicts are slow enough
+	if b.step = min(b.leg, b.period/steps); b.leg > b.step+grain {
 		b.step = 0
 	}
 }
@@ -128,14 +153,18 @@ func (b *Beat) Tells(now time.Duration) (_ Haste, ok bool) {
 	return Told, now < b.hurriedUntil[Passed]
 }
 
-// Stepping reports whether the node iterates once in a step.
-func (b *Beat) Stepping(now time.Duration) bool {
-	return b.step > 0 && now < b.steppingUntil && !b.hurried(now)
+// resting reports whether the node leaves its inputs to gather.
+func (b *Beat) resting(now time.Duration) bool {
+	listens := now >= b.tripsUntil-listenFor && (b.step == 0 || 4*b.wave() > 3*b.period)
+	return b.Period() > 0 && now < b.steppingUntil && !b.hurried(now) && !listens
 }
+
+// Stepping reports whether the node iterates once in a step.
+func (b *Beat) Stepping(now time.Duration) bool { return b.step > 0 && b.resting(now) }
 
 // Admission returns when events of an age are taken in, if their sender does not wait. Those that have just missed a beat run after it.
 func (b *Beat) Admission(now, age time.Duration) time.Duration {
-	if b.period == 0 || now%b.period <= commit*b.step || b.Next(now)-now+age > b.period+max(b.wave(), limits.BeatLead) {
+	if b.Period() == 0 || now-b.began(now) <= max(commit*b.step, limits.BeatLead) || b.Next(now)-now+age > b.period+2*limits.BeatLead {
 		return now
 	}
 	return b.Next(now)
@@ -161,19 +190,20 @@ func (m *Moment) ReleaseAt(deferrable bool) time.Duration {
 
 // At returns the Moment of a time.
 func (b *Beat) At(now time.Duration) (m Moment) {
-	if b.step == 0 {
+	if b.period == 0 {
 		return m
 	}
-	if !b.hurried(now) || now < b.hurriedSince+b.period { // the others may not know yet
-		m.Slack = b.wave()
+	if !b.distant && (!b.hurried(now) || now < b.hurriedSince+b.period) { // the others may not know yet
+		m.Slack = min(steps*b.leg, b.period)
 	}
 	if b.hurried(now) {
 		return m
 	}
-	began := now.Truncate(b.period)
-	if m.DeferredAt = began + appendEntries*b.step; now >= m.DeferredAt+b.step {
-		m.DeferredAt = min(m.DeferredAt+b.period, now+limits.LongestDeferral)
+	began := b.began(now)
+	if m.DeferredAt = began + appendEntries*cmp.Or(b.step, b.leg)%b.period; now >= m.DeferredAt+b.step {
+		m.DeferredAt += b.period
 	}
+	m.DeferredAt = min(m.DeferredAt, now+limits.LongestDeferral)
 	if b.Stepping(now) {
 		m.AppendAt, m.SyncAt = began+appendEntries*b.step, began+sync*b.step
 		m.InStep, m.LateSync = now < began+b.wave(), now >= m.SyncAt+b.step
@@ -189,21 +219,30 @@ type Pause struct {
 
 // After returns the pause after an iteration that began at a time, and had its inputs by now. Off the beat, a crowded node keeps to a stride.
 func (b *Beat) After(began, now, stride time.Duration) Pause {
-	switch {
+	switch fed := b.inputAt >= began; {
 	case b.Stepping(now):
+		return b.afterStep(now, fed)
+	case b.resting(now) && fed:
+		return Pause{began + b.period/looseStrides, Never}
 	case b.crowded:
 		return Pause{began + max(stride, leastStride), Never}
-	default:
-		return Pause{now, Never}
 	}
-	phase, next := now%b.period, b.Next(now)
-	nextStep := min(now-phase%b.step+b.step, next)
+	return Pause{now, Never}
+}
+
+// afterStep has the node sleep through to a step in which it has a part. Otherwise it listens, and only an input begins a rest.
+func (b *Beat) afterStep(now time.Duration, fed bool) Pause {
+	began := b.began(now)
+	step, next := (now-began)/b.step, began+b.period
+	nextStep := min(began+(step+1)*b.step, next)
 	switch {
-	case phase < acknowledge*b.step:
+	case b.seated && step < acknowledge:
 		return Pause{nextStep, nextStep}
+	case step < commit:
+		return Pause{began + commit*b.step, began + commit*b.step}
 	case next-now <= limits.BeatLead+grain: // the senders write now
 		return Pause{next, next}
-	case phase >= b.wave() && b.inputAt >= began:
+	case fed && step != commit && step != acknowledge:
 		return Pause{nextStep, next}
 	}
 	return Pause{now, next}

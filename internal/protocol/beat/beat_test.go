@@ -17,7 +17,7 @@ func TestRandomUse(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		upTo := func(most time.Duration) time.Duration { return time.Duration(r.Int64N(int64(most))) }
 		period := []time.Duration{0, limits.Beat, limits.ShortestBeat + upTo(limits.LongestBeat-limits.ShortestBeat)}[seed%3]
-		b, now, farthest := New(period), upTo(time.Hour), []time.Duration{ms, 4 * ms, 150 * ms}[r.IntN(3)]
+		b, now, farthest := New(period), upTo(time.Hour), []time.Duration{ms, 4 * ms, 20 * ms, 150 * ms}[r.IntN(4)]
 		hurriedAt := -time.Hour
 		for range 2000 {
 			began := now
@@ -28,7 +28,7 @@ func TestRandomUse(t *testing.T) {
 				b.Hurry(now, Haste(r.IntN(3)))
 				hurriedAt = now
 			case 2, 3, 4, 5, 6, 7, 8, 9:
-				b.Tick(now, upTo(farthest))
+				b.Tick(now, Place{farthest/2 + upTo(farthest), upTo(2*farthest) - farthest, r.IntN(2) == 0})
 			default:
 				b.NoteInput(now)
 			}
@@ -37,11 +37,11 @@ func TestRandomUse(t *testing.T) {
 				stepped++
 			}
 			switch held := b.Admission(now, age) - now; {
-			case held < 0 || held > 0 && age+held > period+max(b.wave(), limits.BeatLead):
+			case held < 0 || held > 0 && age+held > period+2*limits.BeatLead:
 				t.Fatalf("seed %d: an event of age %v is held for %v", seed, age, held)
 			case now < hurriedAt+period && (m.AppendAt > now || m.DeferredAt > now || m.SyncAt > now || p.Rest > now+leastStride):
 				t.Fatalf("seed %d: a sender waits at %v, and the node has %+v and %+v", seed, now, m, p)
-			case p.Rest-now > max(b.step, leastStride, limits.BeatLead+grain) || p.Due < p.Rest:
+			case p.Rest-now > max(2*b.step, period/looseStrides, limits.BeatLead+grain) || p.Due < p.Rest:
 				t.Fatalf("seed %d: with steps of %v the pause at %v is %+v", seed, b.step, now, p)
 			case max(m.AppendAt, m.SyncAt) > now+b.wave() || m.DeferredAt > now+limits.LongestDeferral || b.wave() > period:
 				t.Fatalf("seed %d: with steps of %v the moment at %v is %+v", seed, b.step, now, m)
@@ -71,12 +71,13 @@ func TestStepsFollowTheShortestRecentRoundTrip(t *testing.T) {
 	for _, c := range []struct{ trip, lasts, want time.Duration }{
 		{ms / 5, 5 * time.Second, 3 * ms / 2},
 		{50 * ms, time.Second, 3 * ms / 2}, // a hiccup
-		{ms, 5 * time.Second, 5 * ms / 2},
+		{2 * ms, 5 * time.Second, 5 * ms / 2},
+		{6 * ms, 5 * time.Second, 5 * ms},
 		{70 * ms, 5 * time.Second, 0},
 		{ms / 5, limits.Tick, 3 * ms / 2},
 	} {
 		for end := now + c.lasts; now < end; now += limits.Tick {
-			b.Tick(now, c.trip)
+			b.Tick(now, Place{RoundTrip: c.trip})
 		}
 		if b.Step() != c.want {
 			t.Errorf("after %v with round trips of %v a step is %v, want %v", c.lasts, c.trip, b.Step(), c.want)

@@ -26,6 +26,8 @@ type ping struct {
 
 	Drags  []dragOrder   `proto:"140"`
 	Behind time.Duration `proto:"610"` // see cluster.Clock
+	// Ahead is the leader's best guess at how far the receiver's clock is ahead of its own.
+	Ahead time.Duration `proto:"611"`
 }
 
 // status is what a process says of itself.

@@ -79,7 +79,7 @@ func (l *leader) peer(n *cluster.Node) *peer {
 func (l *leader) ping(n *cluster.Node) { l.send(kindPing, l.newPing(n.ID, ""), n.Addr) }
 
 func (l *leader) newPing(to cluster.NodeID, through string) ping {
-	return ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed, l.distances, through, l.clock.orders, l.behindOf(to)}
+	return ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed, l.distances, through, l.clock.orders, l.behindOf(to), l.aheadOf(to)}
 }
 
 // stamp is the time that a ping carries, and is never 0.

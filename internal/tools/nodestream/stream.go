@@ -22,8 +22,9 @@ type Stream[T any] struct {
 	Conn *clientproto.Conn
 	host string
 	// open holds what is unanswered, under the number of each of its items.
-	open map[uint64]*Answer[T]
-	sent uint64
+	open    map[uint64]*Answer[T]
+	sent    uint64
+	patient bool // as the node was last told
 	// waitingSince is when the node last took an item, or was next given one. It is zero if nothing is owed.
 	waitingSince time.Time
 

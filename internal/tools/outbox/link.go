@@ -51,11 +51,11 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 	if l.Conn.Ages {
 		frames = clientproto.AppendNumber(nil, clientproto.Clock, uint64(now.Sub(l.opened).Milliseconds()))
 	}
-	frames, start := clientproto.Begin(frames, clientproto.Events), len(frames)
+	frames, start := l.BeginEvents(frames, false)
 	add := func(e *event.Event, emitted span) {
 		if len(frames)-start > batchBytes {
 			clientproto.End(frames[start:])
-			frames, start = clientproto.Begin(frames, clientproto.Events), len(frames)
+			frames, start = l.BeginEvents(frames, false)
 		}
 		at := len(frames)
 		if frames = clientproto.AppendEvent(frames, e); l.Conn.Ages {

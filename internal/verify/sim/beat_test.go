@@ -56,18 +56,46 @@ func (b *beating) longestWait() time.Duration {
 	return slices.Max(b.waits)
 }
 
+// nextBeat is by the world's time.
+func (n *Node) nextBeat() time.Duration {
+	_, at := n.Core.NextBeat()
+	return n.boot + at
+}
+
 func TestANodeWorksAFewTimesInABeat(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ period, roundTrip, step time.Duration }{
-		{limits.Beat, ms / 5, 3 * ms / 2}, {limits.Beat, 6 * ms / 5, 5 * ms / 2}, {limits.LongestBeat, 3300 * time.Microsecond, 9 * ms / 2}, {20 * ms, ms / 5, 3 * ms / 2},
+		{limits.Beat, ms / 5, 3 * ms / 2}, {limits.Beat, 2 * ms, 5 * ms / 2}, {limits.Beat, 6 * ms, 5 * ms}, {limits.LongestBeat, 3300 * time.Microsecond, 7 * ms / 2}, {20 * ms, ms / 5, 3 * ms / 2},
 	} {
 		b := newBeating(t, Options{Seed: *firstSeed, Beat: c.period}, c.roundTrip)
 		span := b.measure(func() { b.load(2*time.Second, 5) })
 		inABeat := func(count func(Counts) uint64) float64 { return span.Sum(count) / 5 / float64(span.Length/c.period) }
 		syncs, frames := inABeat(func(c Counts) uint64 { return c.Syncs }), inABeat(func(c Counts) uint64 { return c.Frames - c.ControlFrames })
 		step := b.Nodes[0].Core.Stats().BeatStep
-		if (step-c.step).Abs() > ms/2 || syncs > 3 || frames > 26 || b.longestWait() > c.period+10*step {
-			t.Errorf("%+v: steps of %v, %.1f syncs and %.1f frames in a beat, and a verdict took %v", c, step, syncs, frames, b.longestWait())
+		var apart time.Duration
+		for _, n := range b.Nodes {
+			apart = max(apart, ((n.nextBeat()-b.Nodes[0].nextBeat()+3*c.period/2)%c.period - c.period/2).Abs())
+		}
+		t.Logf("%+v: steps of %v, %v apart, %.1f syncs, %.1f frames, %v", c, step, apart, syncs, frames, b.longestWait())
+		if (step-c.step).Abs() > ms/2 || apart > step/2 || syncs > 3+c.roundTrip.Seconds()*200 || frames > 26 || b.longestWait() > c.period+10*step {
+			t.Errorf("%+v: a limit is missed", c)
+		}
+	}
+}
+
+func TestNodesThatAreFarApartKeepNoSteps(t *testing.T) {
+	t.Parallel()
+	for roundTrip, period := range map[time.Duration]time.Duration{15 * ms: limits.Beat, 100 * ms: 0} {
+		var waits, syncs [2]float64
+		for i, beat := range []time.Duration{-1, limits.Beat} {
+			b := newBeating(t, Options{Seed: *firstSeed, Beat: beat}, roundTrip)
+			syncs[i] = b.measure(func() { b.load(2*time.Second, 5) }).Sum(func(c Counts) uint64 { return c.Syncs })
+			slices.Sort(b.waits)
+			waits[i] = float64(b.waits[len(b.waits)*99/100])
+		}
+		t.Log(roundTrip, waits, syncs)
+		if added := time.Duration(waits[1] - waits[0]); added > period*3/2+roundTrip/20 || syncs[1] > syncs[0] || period > 0 && syncs[1] > syncs[0]/2 {
+			t.Errorf("with round trips of %v the beat adds %v, and takes %v syncs in place of %v", roundTrip, added, syncs[1], syncs[0])
 		}
 	}
 }
