@@ -193,7 +193,7 @@ func (b *Beat) At(now time.Duration) (m Moment) {
 	if b.period == 0 {
 		return m
 	}
-	if !b.distant && (!b.hurried(now) || now < b.hurriedSince+b.period) { // the others may not know yet
+	if m.Slack = steps * leastStride; !b.distant && (!b.hurried(now) || now < b.hurriedSince+b.period) { // the others may not know yet
 		m.Slack = min(steps*b.leg, b.period)
 	}
 	if b.hurried(now) {
