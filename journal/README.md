@@ -176,6 +176,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [a-repair-near-capacity](a-repair-near-capacity.md) | How copies and merges stood aside in a backlog. | superseded by [one-budget-for-the-background](one-budget-for-the-background.md) |
 | [a-cut-that-spreads](a-cut-that-spreads.md) | Why a zone that is lost link by link delayed verdicts for seconds, and what shortened that. | current |
 | [one-budget-for-the-background](one-budget-for-the-background.md) | Why a cluster collapsed after a death at its peak, and the one budget that ended that. | current |
+| [a-backlog-that-costs-nothing](a-backlog-that-costs-nothing.md) | Where the time goes after a death at the peak, and why waiting posts have no goroutines. | current |
 | [pairs-ask-for-the-third](pairs-ask-for-the-third.md) | How two nodes stop publishing alone with no leader. | current |
 | [review-of-the-shard](review-of-the-shard.md) | Four wrong answers, what the shard no longer needed, and its invariants and scripts. | history |
 
@@ -224,6 +225,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [node-memory](node-memory.md) | Where a node's memory goes. | fixed sizes superseded by [cold-rows-in-runs](cold-rows-in-runs.md) |
 | [full-disks](full-disks.md) | What a node and its cluster do as disks fill. | current |
 | [cold-rows-in-runs](cold-rows-in-runs.md) | Why cold rows left Pebble for sorted runs, and how tuned Pebble compares. | current |
+| [cheaper-cold-rows](cheaper-cold-rows.md) | Why only rows that will last are compressed hard. | current |
 | [compressing-parcels](compressing-parcels.md) | What a parcel takes on disk, and what a dictionary saves. | current |
 | [sifting-the-trace-log](sifting-the-trace-log.md) | How a violated key's events outlast the others. | current |
 | [sweeping-what-is-due](sweeping-what-is-due.md) | Background work in proportion to what is due. | current |

@@ -100,7 +100,7 @@ func (l *log) trim(index uint64) {
 		}
 	}
 	if index > l.paged {
-		l.release(index)
+		l.release(index, l.store.room)
 		l.base = index
 	}
 	for len(l.older) > 0 && l.termAfter(0).first <= l.base {
@@ -118,9 +118,9 @@ func (l *log) termAfter(i int) term {
 	return l.newest
 }
 
-// release frees the memory of the applied entries through an index.
-func (l *log) release(index uint64) {
-	l.entries.drop(int(index-l.paged), l.store.room)
+// release frees the memory of the applied entries through an index, but for some room.
+func (l *log) release(index uint64, room int) {
+	l.entries.drop(int(index-l.paged), room)
 	l.paged = index
 }
 
@@ -133,7 +133,7 @@ func (l *log) addPage() {
 	}
 	l.store.Retire(space, l.pageKey(last), 0, page.entries)
 	l.pages = append(l.pages, last)
-	l.release(last)
+	l.release(last, 2*pageBytes) // the next page would only grow again
 }
 
 func (l *log) pageKey(last uint64) string {

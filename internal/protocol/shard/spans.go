@@ -111,6 +111,9 @@ func (h *home) spansAfter(index uint64, outcomes verdict.Outcomes, n int) []span
 		if index >= c.spanned || !slices.ContainsFunc(c.totals, func(t tally) bool { return t.Outcome == outcome }) {
 			continue
 		}
+		if !h.isFarBehind(index) { // the catalog has rows in all of the store's files, and these few batches lie in the newest
+			return []span{{index + 1, math.MaxUint64}}
+		}
 		enough := len(spans) + n
 		for _, value := range h.replica.CatalogRecords(listOf(outcome), sortable(index+1)) {
 			spans = appendPlaces(spans, value, index)

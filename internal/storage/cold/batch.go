@@ -38,7 +38,7 @@ func (c *Tables) BeginOldest() *Batch {
 }
 
 func (c *Tables) begin(category vfs.DiskWriteCategory, bitsPerKey int) *Batch {
-	return &Batch{writers: c.newWriters(category, bitsPerKey, nil), tables: c, bulk: category == MergeCategory, markers: map[string][]byte{}}
+	return &Batch{writers: c.newWriters(category, bitsPerKey, packing{brief: category != MergeCategory}), tables: c, bulk: category == MergeCategory, markers: map[string][]byte{}}
 }
 
 // Mark sets a marker.

@@ -57,8 +57,10 @@ func pack(out, block []byte, dictionary *s2.Dict) []byte {
 	if size := len(encode(out[start:cap(out)], block)); size < len(block)-len(block)/16 {
 		return append(out[:start+size], kind)
 	}
-	return append(append(out, block...), plain)
+	return appendPlain(out, block)
 }
+
+func appendPlain(out, block []byte) []byte { return append(append(out, block...), plain) }
 
 // unpack undoes pack. The block is part of stored, or else in the buffer.
 func unpack(buffer *[]byte, stored []byte, dictionary *s2.Dict) (block []byte, err error) {

@@ -30,7 +30,7 @@ func (v *version) join(r run, busy func(*run) bool) bool {
 // over twice the room of its original. It needs the lock editing.
 func (c *Tables) copiesToCompress(runs []run) []run {
 	for i := range runs {
-		if r := &runs[i]; r.bulk && r.family != disk.Hashed && r.weight >= c.largeMerge(runs) && !c.busy(r) {
+		if r := &runs[i]; r.bulk && r.family != disk.Hashed && r.weight >= c.largeMerge(runs) && !c.busy(r) && !c.isBrief(r.family, r.weight) {
 			return runs[i : i+1]
 		}
 	}

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
-
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/storage/pace"
 )
@@ -32,7 +30,7 @@ type merge struct {
 	// known is the last batch before it began. It may copy rows that a later one clears.
 	known      uint64
 	bitsPerKey int
-	dictionary *s2.Dict
+	packing
 
 	work    pace.Work
 	gear    float64 // see gearOf
@@ -94,6 +92,7 @@ func (c *Tables) beginMerge(family disk.Family, runs []run, rests int) *merge {
 		family: family, output: c.newRunID(), known: v.lastBatch, bitsPerKey: bitsPerKey(weigh(runs), weigh(all)),
 		work: c.options.Budget.Begin(), gear: gearOf(runs), rests: rests, cancel: cancel, done: make(chan struct{}),
 	}
+	m.brief = rests == 0 && c.isBrief(family, weigh(runs))
 	for _, r := range runs {
 		m.inputs, m.batch = append(m.inputs, r.id), max(m.batch, r.batch)
 	}
@@ -101,7 +100,9 @@ func (c *Tables) beginMerge(family disk.Family, runs []run, rests int) *merge {
 	c.workers.Go(func() {
 		defer close(m.done)
 		defer cancel()
-		m.dictionary, m.err = c.dictionaryFor(m)
+		if !m.brief {
+			m.dictionary, m.err = c.dictionaryFor(m)
+		}
 		for more := len(runs) > 0; more && m.err == nil; {
 			more, m.err = c.mergeOneFile(ctx, m)
 		}
@@ -133,7 +134,7 @@ func (c *Tables) awaitMerges(chosen func(*merge) bool) {
 func (c *Tables) mergeOneFile(ctx context.Context, m *merge) (more bool, err error) {
 	v := c.hold()
 	defer c.release(v)
-	older, w := m.lastInput(v)+1, c.newWriters(MergeCategory, m.bitsPerKey, m.dictionary)
+	older, w := m.lastInput(v)+1, c.newWriters(MergeCategory, m.bitsPerKey, m.packing)
 	rows := v.newCursor(appendKey(nil, 0, ""), disk.EndOfSpaces, m.reads)
 	var kept []*table
 	for at := rows.row(); at != nil && !w.last.full() && w.last.err == nil; at = rows.row() {

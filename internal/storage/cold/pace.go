@@ -13,6 +13,8 @@ import (
 const (
 	// stepBytes is how many are merged between two rests.
 	stepBytes = 128 << 10
+	// A run is brief if batches bring its weight within briefFor.
+	briefFor = 2 * time.Minute
 	// MergeCategory is that of the writes that may fail with ErrMergePutOff.
 	MergeCategory vfs.DiskWriteCategory = "merge"
 )
@@ -31,6 +33,11 @@ func gearOf(runs []run) float64 {
 		return 0
 	}
 	return max(leastGear, float64(weigh(runs))/float64(max(weigh(runs[:len(runs)-1]), 1)))
+}
+
+// isBrief reports whether batches now bring so much to a family that a run of this weight will soon be rewritten.
+func (c *Tables) isBrief(family disk.Family, weight int64) bool {
+	return c.flows[family].TimeFor(float64(weight)) < briefFor
 }
 
 // TimeFor returns how long batches now take to bring a family so many bytes, or pace.Never.

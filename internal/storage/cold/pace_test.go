@@ -2,6 +2,8 @@ package cold
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -105,5 +107,31 @@ func TestPassingRowsMakeNoOthersBeRewrittenAndGoWhenCleared(t *testing.T) {
 	check(b.Commit())
 	if runs := c.current.Load().runs; len(runs) != 1 || runs[0].tables[0].name() != kept {
 		t.Errorf("%d runs are left, and the first has %s in place of %s", len(runs), runs[0].tables[0].name(), kept)
+	}
+}
+
+func TestOnlyRunsThatWillLastAreCompressedHard(t *testing.T) {
+	sizeAt := func(every time.Duration) (live uint64) {
+		synctest.Test(t, func(*testing.T) {
+			const batches, rows = 200, 20_000
+			o := usual(vfs.NewMem(), "tables")
+			o.fileBytes = 256 << 10
+			c := must(Open(o))
+			defer c.Close()
+			for i := range batches {
+				b := c.Begin()
+				for row := i; row < rows; row += batches {
+					b.Put(0, numbered(row), fmt.Appendf(nil, "%x", sha256.Sum224(fmt.Append(nil, benchHash(row)%500))))
+				}
+				check(b.Commit())
+				time.Sleep(every)
+			}
+			c.Settle()
+			live, _ = c.Size()
+		})
+		return live
+	}
+	if brief, lasting := sizeAt(time.Millisecond), sizeAt(time.Minute); lasting > brief*2/3 {
+		t.Errorf("rows that came slowly take %d bytes, and those of a flood %d", lasting, brief)
 	}
 }

@@ -32,7 +32,12 @@ func weigh(runs []run) (weight int64) {
 	return weight
 }
 
-func (r *run) wasteful() bool { return r.cleared*wastedShare > r.size }
+func (r *run) wasteful() bool {
+	if r.family == disk.Passing { // the rest soon follows
+		return r.cleared*wastedShare > r.size*(wastedShare-1)
+	}
+	return r.cleared*wastedShare > r.size
+}
 
 // reclaimable is the part of its size that need not count as used.
 func (r *run) reclaimable() int64 {
@@ -55,7 +60,8 @@ func (v *version) lags() (lags bool) {
 func (r *run) factor(total int64, oldest bool, memory int) float64 {
 	unfiltered := r.filterBytes > memory/4 // probably, and so each such run costs an absent key a read
 	switch large := r.weight >= max(largeWeight, total/largeShare); {
-	case r.family == disk.Passing:
+	case r.family == disk.Passing: // which is seldom read, and most often cleared before it has so many runs
+		return laggingRuns * 2 / 3
 	case unfiltered && r.family == disk.Hashed: // a read costs as much as rewriting dozens of these small rows
 		return 0.2
 	case unfiltered, large && oldest && r.family != disk.Ordered: // replaced rows then take at most half of the room

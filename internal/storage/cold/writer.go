@@ -23,14 +23,26 @@ const (
 	leastPageKeys = 8
 )
 
+// packing is how a run's blocks are stored.
+type packing struct {
+	dictionary *s2.Dict
+	// brief says that the run will soon be rewritten, so time counts for more than room. It has no dictionary. Blocks that are looked
+	// up have half the size, and are compressed only while that saves a third. See journal/cheaper-cold-rows.md.
+	brief bool
+}
+
+// triedAmong is how seldom a brief run's blocks are compressed while that does not pay.
+const triedAmong = 16
+
 // writer turns one family's rows, which come in order, into tables. The first error sticks.
 type writer struct {
 	c          *Tables
 	category   vfs.DiskWriteCategory
 	family     disk.Family
 	bitsPerKey int
-	dictionary *s2.Dict
-	// hurried does without that for now. Rows then take half as much room again, and a merge a quarter of the time.
+	packing
+	unpacked int // how many more blocks are stored as they are
+	// hurried does without the dictionary for now. Rows then take half as much room again, and a merge a quarter of the time.
 	hurried bool
 	done    []*table
 	written uint64 // to all files
@@ -80,7 +92,7 @@ func (w *writer) add(key, value []byte) {
 	if w.family != disk.Ordered {
 		w.hashes = append(w.hashes, hashKey(key))
 	}
-	if len(w.block)+len(value) > w.c.options.blockBytes { // so a large value has a block of its own, and no neighbour's read takes it along
+	if len(w.block)+len(value) > w.blockBytes() { // so a large value has a block of its own, and no neighbour's read takes it along
 		w.endBlock()
 	}
 	before := w.lastKey
@@ -89,6 +101,13 @@ func (w *writer) add(key, value []byte) {
 	}
 	w.block = appendRow(w.block, before, key, value)
 	w.lastKey = append(w.lastKey[:0], key...)
+}
+
+func (w *writer) blockBytes() int {
+	if w.brief && w.family == disk.Named {
+		return w.c.options.blockBytes / 2
+	}
+	return w.c.options.blockBytes
 }
 
 func (w *writer) beginFile(smallest []byte) bool {
@@ -130,7 +149,12 @@ func (w *writer) flush() {
 
 func (w *writer) writeBlock(dictionary *s2.Dict) extent {
 	start := w.offset()
-	w.unwritten, w.block = pack(w.unwritten, w.block, dictionary), w.block[:0]
+	if w.unpacked > 0 && len(w.block) <= w.c.options.blockBytes {
+		w.unwritten, w.unpacked = appendPlain(w.unwritten, w.block), w.unpacked-1
+	} else if w.unwritten = pack(w.unwritten, w.block, dictionary); w.brief && 3*int(w.offset()-start) > 2*len(w.block) {
+		w.unpacked = triedAmong - 1
+	}
+	w.block = w.block[:0]
 	return w.seal(start)
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/s2"
 
 	"rove.example/rove/internal/base/disk"
 )
@@ -17,10 +16,10 @@ type writers struct {
 	space disk.Space
 }
 
-func (c *Tables) newWriters(category vfs.DiskWriteCategory, bitsPerKey int, dictionary *s2.Dict) *writers {
+func (c *Tables) newWriters(category vfs.DiskWriteCategory, bitsPerKey int, how packing) *writers {
 	ws := new(writers)
 	for family := range disk.Families {
-		ws.of[family] = writer{c: c, category: category, family: family, bitsPerKey: bitsPerKey, dictionary: dictionary}
+		ws.of[family] = writer{c: c, category: category, family: family, bitsPerKey: bitsPerKey, packing: how}
 	}
 	ws.last = &ws.of[c.options.FamilyOf(ws.space)]
 	return ws
