@@ -7,6 +7,6 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	short.Default("seeds", "300")
+	short.Default("seeds", "150")
 	m.Run()
 }

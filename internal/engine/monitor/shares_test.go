@@ -14,6 +14,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/oracle"
+	"rove.example/rove/internal/verify/short"
 )
 
 const onTrial = "; mode: shadow"
@@ -36,7 +37,7 @@ func compileSets(t *testing.T, sets ...rulebook.Set) *rules.Entity {
 func TestShadowVerdictsEqualBruteForce(t *testing.T) {
 	t.Parallel()
 	spared := map[verdict.Reason]int{}
-	for seed := range *seeds {
+	for seed := range *seeds * short.Or(2, 1) { // fewer show no rule_error
 		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 21)), values: 3}
 		specs := []string{g.anyRule(3) + onTrial, g.anyRule(3) + g.oneOf("", onTrial)}
 		history := g.history(1+g.IntN(14), seed%4 == 0)

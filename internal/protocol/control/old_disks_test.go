@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/verify/short"
 )
 
 // Some voters are down while the others go on, and shrink the group if they have the time. Then all
 // stop, one disk goes back, and the voters that know most are late.
 func TestOneOldDiskNeverHidesAChange(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(60) {
+	for seed := range short.Or[uint64](15, 60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := running(t, seed, 3+int(seed%5), 8)
 			voters := w.voters()

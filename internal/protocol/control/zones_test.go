@@ -57,6 +57,7 @@ func (w *world) inZone(zone rune) []*machine {
 }
 
 func TestAllSeemsWellOnlyIfAnyZoneMayGo(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, test := range []struct {
 		zones string
