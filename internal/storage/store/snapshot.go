@@ -132,11 +132,12 @@ func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 			hot.add(id)
 		}
 	}
-	lists := s.bySlot(leaving)
+	lists, room := s.bySlot(leaving), []uint64(nil)
 	for space, slot := range s.slots.all {
 		if ids := lists[slot]; len(ids) > 0 {
 			s.slab.prefetch(ids)
-			slices.SortFunc(ids, func(a, b entryID) int { return strings.Compare(s.slab.key(a), s.slab.key(b)) })
+			room = slices.Grow(room[:0], len(ids))
+			s.slab.sort(ids, 0, room)
 			spills = append(spills, spill{space, ids, s.limit(ids)})
 		}
 	}
