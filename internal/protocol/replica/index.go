@@ -107,7 +107,8 @@ func TimeInRow(row string) time.Duration {
 // prefetch is a hint that a few rows are about to change.
 func (x *index) prefetch() {
 	prefetch.Slice(x.counts)
-	prefetch.Slice(x.young.slots)
+	prefetch.Slice(x.young.tags)
+	prefetch.Next(x.young.slots)
 	prefetch.Next(x.young.rows)
 }
 
@@ -184,8 +185,8 @@ func (x *index) count(name string, l *Listing, change int) {
 func (r *Replica) addRow(row string) {
 	x := &r.index
 	x.front.change(row, true)
-	if !x.young.fits(row) {
-		r.storeYoung(youngBytes * 3 / 4)
+	if room := r.disk.youngRoom(); len(x.young.rows)+len(row)+2 > room {
+		r.storeYoung(room * 3 / 4)
 	}
 	x.young.add(row)
 }
@@ -239,7 +240,7 @@ func (r *Replica) dropIndex(unbuilt string) {
 const indexTag = 65
 
 func (x *index) append(b []byte) []byte {
-	b = codec.Uint(peerproto.AppendTime(codec.Bytes(append(b, indexTag), x.unbuilt), x.touched), len(x.young.slots))
+	b = codec.Uint(peerproto.AppendTime(codec.Bytes(append(b, indexTag), x.unbuilt), x.touched), x.young.len())
 	for row := range x.young.all {
 		b = codec.Bytes(b, row)
 	}

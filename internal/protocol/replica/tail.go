@@ -29,6 +29,7 @@ type Disk struct {
 	places       map[int]places // by shard; nil until it is read
 	asideChanged bool
 	asideBytes   *uint64 // nil until it is added up
+	youngShare   int
 	expected
 }
 

@@ -144,6 +144,7 @@ func (s *Set) ViewChanged() {
 	view, self := s.env.View, s.env.Self()
 	s.logs.SetSelf(self)
 	s.logs.SetFormat(view.Format)
+	s.disk.SetShards(len(view.Shards))
 	s.logs.RaiseWatermark(s.env.NewestRules())
 	s.logs.KeepPeers(func(id cluster.NodeID) bool { return view.Node(id) != nil })
 	maps.DeleteFunc(s.fetches, func(id cluster.NodeID, _ *fetchQueue) bool { return view.Node(id) == nil })

@@ -102,7 +102,6 @@ func (s *slab) key(id entryID) string {
 	return codec.View(s.contents(c)[:c.keyLen])
 }
 
-
 // value is nil if the key is deleted.
 func (s *slab) value(c *cell) []byte {
 	if c.deleted() {
