@@ -251,6 +251,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [lanes](lanes.md) | How a node uses several cores. | current |
 | [resting](resting.md) | Why a busy node rests between iterations. | superseded by [beat](beat.md) |
 | [following-the-bottleneck](following-the-bottleneck.md) | What limits few large nodes at full speed. | current |
+| [few-holders](few-holders.md) | How a large cluster chooses the nodes that store its shards. | current |
+| [the-commit-path](the-commit-path.md) | What a commit costs its host and its home, and why hosts still keep states. | current |
 | [ticking-what-is-due](ticking-what-is-due.md) | Which shards a tick visits. | current |
 | [wake-ups](wake-ups.md) | What wakes a quiet node. | in part superseded by [beat](beat.md) |
 | [beat](beat.md) | One beat for the whole cluster, in place of eight ways of batching. | current |

@@ -26,7 +26,7 @@ type NodeCmd struct {
 	Zone      string   `xor:"zone" placeholder:"NAME" help:"The zone or rack whose machines fail together. A cluster with three or more outlives any one."`
 
 	NoShards       bool          `help:"Hold no shards, as suits a short-lived machine."`
-	Stays          bool          `help:"With --no-shards: the machine and its disk are there to stay, so it may vote like a node with shards."`
+	Stays          bool          `help:"The machine and its disk are there to stay. It gets shards in a cluster of any size, or with --no-shards it may still vote."`
 	Shards         int           `default:"${default_shards}" help:"The number of shards, which may be rounded up by a quarter. It counts only at founding."`
 	PendingTimeout time.Duration `default:"30s" help:"How long a monitor waits for a missing event."`
 	Retain         time.Duration `default:"24h" help:"How long an ended monitor is kept after its last event."`

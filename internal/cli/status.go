@@ -131,6 +131,8 @@ func describeState(n schema.Node) string {
 		return "disk " + n.Room
 	case n.Slow != "" && n.State == "up":
 		return "slow"
+	case n.Reserve && n.State == "up":
+		return "reserve"
 	}
 	return n.State
 }

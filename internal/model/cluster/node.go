@@ -27,8 +27,10 @@ type Node struct {
 	State       NodeState `proto:"5"`
 	Holds       bool      `proto:"6"` // may be a member of shards
 	Voter       bool      `proto:"7"`
-	// Stays means that the node is to vote as freely as a holder, though it has no shards.
+	// Stays means that the node is to vote as freely as a holder, even if it has no shards, and that it is never a Reserve.
 	Stays bool `proto:"42"`
+	// Reserve means that it Holds, but that the cluster has enough holders without it. It is set from format 6 on.
+	Reserve bool `proto:"160"`
 	// Timeouts are the process's flags. Only those of the view are in force.
 	Timeouts Timeouts `proto:"8"`
 	// Zone names the machines that fail together with this one, or is "".
@@ -83,6 +85,9 @@ func (v *View) HasReplaced(down *Node) bool {
 
 // Working reports whether the node is believed to answer.
 func (n *Node) Working() bool { return n != nil && n.State <= Leaving }
+
+// Stores reports whether the node is meant to have seats.
+func (n *Node) Stores() bool { return n.Holds && !n.Reserve }
 
 // Lasts reports whether the node is expected to come back with its disk. Any other may vanish at any time.
 func (n *Node) Lasts() bool { return n.Holds || n.Stays }

@@ -25,6 +25,8 @@ type Usage struct {
 	Aside   uint64 `proto:"4"`
 	// Outgrown means that the tables have grown until only the room to merge and to delete is left.
 	Outgrown bool `proto:"100"`
+	// Busy is the percentage of its cores that the process has lately used.
+	Busy uint64 `proto:"101"`
 }
 
 // The last copy that a disk takes may bring it past its capacity, so it is outgrown only some way beyond that.

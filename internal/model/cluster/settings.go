@@ -31,6 +31,8 @@ type Settings struct {
 	ContextSecret string `proto:"30"`
 	// Seeds is a digest of the last list of seeds that were all members.
 	Seeds uint64 `proto:"40"`
+	// Holders is how many the load and the data have called for, or 0. It never falls.
+	Holders int `proto:"160"`
 	// RanFormat2 says that Format has been 2. Only nodes of format 5 read it.
 	RanFormat2 bool `proto:"60"`
 	// RefoundedIn is the index at which the control group was last founded anew. Every shard is reset after that.

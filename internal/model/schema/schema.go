@@ -251,6 +251,8 @@ type Node struct {
 	Room        string `json:"room,omitempty"` // on its disk: low or full
 	// Format is the newest that its release can work in.
 	Format uint64 `json:"format,omitempty"`
+	// Reserve means that the cluster has enough nodes with shards without it.
+	Reserve bool `json:"reserve,omitempty"`
 	// Cramped means that its seats move to nodes with larger disks.
 	Cramped bool `json:"cramped,omitempty"`
 	// Removed means that an operator has said that it is not coming back.

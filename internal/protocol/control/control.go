@@ -32,6 +32,8 @@ type Config struct {
 	Holds      bool     // may be a member of shards
 	Stays      bool     // see cluster.Node
 	Shards     int      // counts only at founding; 0 means cluster.DefaultShards
+	// LeastHolders is placement.Planner's.
+	LeastHolders int
 	// Timeouts are what this node asks for: see updateSettings.
 	Timeouts cluster.Timeouts
 	// NotBefore is the last cluster time that this node wrote down elsewhere. After a

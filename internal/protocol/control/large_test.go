@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/cluster"
 )
 
 func (w *world) allHaveRules(version uint64) func() bool {
@@ -60,4 +62,34 @@ func TestALargeNewClusterSpreadsItsShardsWhileNodesFail(t *testing.T) {
 		}
 		return atSeeds < w.shards/2
 	})
+}
+
+func TestReservesTakeTheSeatsOfHoldersThatDie(t *testing.T) {
+	w := newWorld(t, 34, 40, 64)
+	w.reserves = true
+	start(w.nodes...)
+	seated := func() (all []*machine) {
+		for _, n := range w.newest.Nodes {
+			if slices.ContainsFunc(w.newest.Shards, func(s cluster.Shard) bool { return s.Member(n.ID) != nil }) {
+				all = append(all, w.byAddr[n.Addr])
+			}
+		}
+		return all
+	}
+	for range 4 {
+		w.settle()
+		w.run(2 * time.Minute)
+		if len(seated()) != 12 || !w.well() {
+			t.Fatalf("%d nodes have seats", len(seated()))
+		}
+		kill(seated()[0])
+	}
+	before := seated()[1:]
+	kill(w.nodes...)
+	start(w.nodes...)
+	w.settle()
+	w.run(2 * time.Minute)
+	if after := seated(); len(after) != 12 || slices.ContainsFunc(before, func(m *machine) bool { return !slices.Contains(after, m) }) {
+		t.Errorf("after a restart of all, %d nodes have seats, or others than before", len(after))
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -59,6 +60,9 @@ func (m *machine) start() {
 	kill(m)
 	cfg := control.Config{Name: m.name, Addr: m.addr, Zone: m.zone, Seeds: w.seeds, Holds: m.holds, Stays: m.stays, Shards: w.shards, NotBefore: m.clock, Timeouts: m.timeouts,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2))}
+	if !w.reserves {
+		cfg.LeastHolders = math.MaxInt
+	}
 	cfg.ForgetClock = func() { m.clock = 0 }
 	cfg.Refuses = func(string) error { return m.refuses }
 	cfg.RefusedPeer = func() string {

@@ -26,7 +26,7 @@ func admit(s *state.State, n cluster.Node) cluster.NodeID {
 	if known := s.Named(n.Name); known != nil {
 		n.ID, n.Voter, n.Team = known.ID, known.Voter, known.Team
 		n.Slow, n.Avoided, n.Displaced, n.Strays = known.Slow, known.Avoided, known.Displaced, n.Strays || known.Strays
-		n.Room, n.Cramped, n.Outgrown = known.Room, known.Cramped, known.Outgrown
+		n.Room, n.Cramped, n.Outgrown, n.Reserve = known.Room, known.Cramped, known.Outgrown, known.Reserve
 	} else if n.ID == 0 || s.Node(n.ID) != nil {
 		n.ID = s.LastNode + 1
 	}

@@ -73,7 +73,7 @@ func (l *leader) judgeRound() {
 	}
 	var all []time.Duration
 	for _, n := range judged {
-		if w := &l.peer(n).waits; n.Holds { // the others are sent no entries, so they would always seem quicker
+		if w := &l.peer(n).waits; n.Stores() { // the others are sent no entries, so they would always seem quicker
 			all = append(all, max(w.Sync, w.Tick, seen[n.ID].wait()))
 		}
 	}
@@ -136,7 +136,7 @@ func (l *leader) updateSlow(next *state.State) {
 		if !n.Working() || p == nil || p.incarnation != n.Incarnation {
 			continue
 		}
-		if n.Holds {
+		if n.Stores() {
 			holders++
 		}
 		if n.Slow != cluster.NotSlow {

@@ -32,11 +32,12 @@ type world struct {
 	// led is when a leader last ticked, and unled when none had for a second.
 	led, unled time.Duration
 
-	nodes   []*machine
-	byAddr  map[string]*machine
-	textsOf map[[sha256.Size]byte]map[string]string // by the hash of a saved blob
-	seeds   []string
-	shards  int
+	nodes    []*machine
+	byAddr   map[string]*machine
+	textsOf  map[[sha256.Size]byte]map[string]string // by the hash of a saved blob
+	seeds    []string
+	shards   int
+	reserves bool // as in production. Otherwise all nodes that may hold shards do
 
 	loss, duplicate float64
 	delay, syncTime time.Duration

@@ -85,7 +85,7 @@ func (l *limiter) fit(view *cluster.View, now time.Duration) {
 	for i := range view.Nodes {
 		if n := &view.Nodes[i]; n.Working() {
 			hosts++
-			if n.Holds {
+			if n.Stores() {
 				holders++
 			}
 		}

@@ -116,7 +116,7 @@ func describeCluster(standing *Standing) schema.Cluster {
 		}
 		state.Nodes = append(state.Nodes, schema.Node{
 			ID: n.Name, State: stateNames[n.State], Addr: n.Addr, Voter: n.Voter, HoldsShards: n.Holds, Homes: homes[n.ID], Seats: seats[n.ID],
-			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting, Room: n.Room.String(), Cramped: n.Cramped, Format: n.Format, Removed: n.Removed,
+			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting, Room: n.Room.String(), Cramped: n.Cramped, Reserve: n.Reserve, Format: n.Format, Removed: n.Removed,
 			Awaited: view.Awaits(&n), DiskNeeded: needed, Strays: n.Strays || n.State == cluster.Down && n.Removed && needs[n.ID].Strays,
 		})
 		if n.Voter {

@@ -1235,6 +1235,7 @@ components:
               restarting: {type: boolean, description: It has announced a restart and keeps its seats.}
               room: {type: string, enum: [low, full], description: Set if its disk is short of room.}
               format: {type: integer, description: The newest that its release can work in.}
+              reserve: {type: boolean, description: The cluster has enough nodes with shards without it.}
               cramped: {type: boolean, description: Its seats move to nodes with larger disks.}
               removed: {type: boolean, description: An operator has said that it is not coming back.}
               awaited: {type: boolean, description: It is down and expected back.}

@@ -26,8 +26,9 @@ func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop fun
 		tick := time.NewTicker(gaugeEvery)
 		defer tick.Stop()
 		var sizes growth
+		load := busyGauge{at: time.Now(), used: cpuTime()}
 		for level := cluster.Ample; ctx.Err() == nil; {
-			level = n.gauge(reserve, uint64(trace.Stats().Bytes), level)
+			level = n.gauge(reserve, uint64(trace.Stats().Bytes), load.percent(), level)
 			n.followRetention(trace, level)
 			tables, _ := n.store.Size()
 			n.growth.Store(sizes.measure(n.Standing().View, n.Standing().Self, time.Since(n.began), tables))
@@ -43,7 +44,7 @@ func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop fun
 	}
 }
 
-func (n *node) gauge(reserve *room.Reserve, traced uint64, was cluster.Room) cluster.Room {
+func (n *node) gauge(reserve *room.Reserve, traced, busy uint64, was cluster.Room) cluster.Room {
 	disk, err := vfs.Default.GetDiskUsage(n.cfg.Dir)
 	if err != nil || disk.TotalBytes == 0 { // some file systems don't tell
 		return was
@@ -51,7 +52,7 @@ func (n *node) gauge(reserve *room.Reserve, traced uint64, was cluster.Room) clu
 	_ = reserve.Refill(disk) // without it, a write waits for room a little sooner
 	tables, merging := n.store.Size()
 	usage := room.Usage(disk, tables, merging, traced)
-	n.usage.Store(&cluster.Usage{Used: usage.Used - tables, Capacity: usage.Capacity})
+	n.usage.Store(&cluster.Usage{Used: usage.Used - tables, Capacity: usage.Capacity, Busy: busy})
 	level, wal := usage.Room(was), room.WALBytes(disk)
 	if level >= cluster.Full {
 		wal = min(wal, tightWAL)
@@ -69,7 +70,7 @@ func (n *node) gauge(reserve *room.Reserve, traced uint64, was cluster.Room) clu
 func (n *node) diskUsage() cluster.Usage {
 	if usage := n.usage.Load(); usage != nil {
 		tables, _ := n.store.Size()
-		return cluster.Usage{Used: usage.Used + tables, Capacity: usage.Capacity, Cleared: n.store.Cleared()}
+		return cluster.Usage{Used: usage.Used + tables, Capacity: usage.Capacity, Cleared: n.store.Cleared(), Busy: usage.Busy}
 	}
 	return cluster.Usage{}
 }

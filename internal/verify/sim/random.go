@@ -70,6 +70,9 @@ func runRules(rules string, seed uint64, log io.Writer) error {
 	}
 	o.AlwaysFerry, o.RandomHubs = seed%6 == 5, seed%12 == 11
 	o.CheckResting = seed%2 == 0
+	if seed%3 == 1 {
+		o.LeastHolders = 5
+	}
 	plot := r.IntN(24)
 	if plot == 14 || plot == 15 {
 		o.Zones = min(o.Nodes, pick(r, 3, 3, 4))

@@ -37,7 +37,7 @@ func HeedRoom(v *cluster.View, usage func(*cluster.Node) cluster.Usage) {
 			u.Capacity = u.Capacity / 100 * returnPercent
 		}
 		n.Outgrown = n.Room == cluster.Packed && (n.Outgrown || u.Outgrown)
-		if n.State == cluster.Up {
+		if n.State == cluster.Up && !n.Reserve {
 			disks = append(disks, disk{n, u.Capacity})
 		}
 	}

@@ -29,7 +29,7 @@ func (p *Planner) ringOf(v *cluster.View) (r ring) {
 	for i := range v.Nodes {
 		n := &v.Nodes[i]
 		if n.Holds && (n.State == cluster.Up || p.absences.awaited[n.ID] && n.Team != cluster.Team{} && !founding) {
-			r = append(r, site{n.ID, p.zones.of(n.ID), n.Avoided || n.Cramped})
+			r = append(r, site{n.ID, p.zones.of(n.ID), n.Avoided || n.Cramped || n.Reserve})
 		}
 	}
 	slices.SortFunc(r, func(a, b site) int { return byPosition(a.id, b.id) })
@@ -121,7 +121,8 @@ func (r ring) spread(v *cluster.View) []cluster.NodeID {
 // lopsided reports whether a node is the home of far more shards than failures could have left it, as the seeds of a large new cluster are.
 func (r ring) lopsided(v *cluster.View) bool {
 	const shares = 8
-	most, homes := shares*(len(v.Shards)/len(r)+1), map[cluster.NodeID]int{}
+	wanted := len(slices.DeleteFunc(slices.Clone(r), func(s site) bool { return v.Node(s.id).Reserve }))
+	most, homes := shares*(len(v.Shards)/max(wanted, 1)+1), map[cluster.NodeID]int{}
 	for i := range v.Shards {
 		home := v.Shards[i].Home()
 		homes[home]++
