@@ -30,7 +30,7 @@ func (r *Replica) Missing(from string, limit int) (wanted []peerproto.State, nex
 func (r *Replica) MissingInTail() (wanted []peerproto.State) {
 	for i := range r.TailLen() {
 		if e := r.Entry(i); e.Op == Write && len(readRecord(r.valueAfter(i)).State) == 0 {
-			wanted = append(wanted, peerproto.State{Key: e.Key, Version: e.Version()})
+			wanted = append(wanted, peerproto.State{Key: own(e.Key), Version: e.Version()})
 		}
 	}
 	return wanted
