@@ -2,7 +2,7 @@
 
 ## The problem
 
-A host's messages share a frame only if they go to the same home, and entries share a sync only at the same keeper. Among 100 nodes that all hold shards, almost none did. With ten holders the same load took a third less CPU ([one beat](one-beat.md)).
+A host's messages share a frame only if they go to the same home, and entries share a sync only at the same keeper. Among 100 nodes that all hold shards, almost none did. With ten holders the same load took a third less CPU ([one beat](beat.md)).
 An operator could choose that with `--no-shards`, but the default gave every node a share. [An earlier attempt](ferry.md#the-rival-few-holders) gave seats to one node in eight, and was taken out because nothing told whether those had the room.
 
 ## The invariant
@@ -28,3 +28,14 @@ Data counts by the time to copy a node, which the view had already. Queues of ev
 ## What is not done
 
 All nodes count as equally strong, and the oldest are taken for the most lasting. A small or old machine that is a poor choice is found only when it is slow or short of room. A load that is bound by the disks and has little data adds no holder.
+
+## The ferry stays
+
+With few holders, frames might have been full enough without [forwarding](ferry.md). `bench/model` says no, for 400 nodes, 50 holders, 256 shards and 100,000 events a second:
+
+| An event | Frames | Syncs | Iterations | Modelled CPU |
+|---|---|---|---|---|
+| With the ferry | 1.32 | 0.07 | 1.82 | 114 µs |
+| Without | 2.80 | 0.04 | 1.68 | 154 µs |
+
+The 99th percentile of verdict time is about 49 ms both ways. The ferry's turns are not aligned with the beat, which may cost up to 8 of the 114 µs.
