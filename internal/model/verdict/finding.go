@@ -115,6 +115,19 @@ const maxService = 120
 // requestID finds the start of a UUID, or of a trace's or a span's id.
 var requestID = regexp.MustCompile(`(^|[-_./:])[[:xdigit:]]{8}([[:xdigit:]]{8}|(-[[:xdigit:]]{4}){3})`)
 
+// findRequestID spares most sources the search, which takes a microsecond.
+func findRequestID(source string) []int {
+	digits := 0
+	for _, c := range []byte(source) {
+		if digits++; (c < '0' || c > '9') && (c|0x20 < 'a' || c|0x20 > 'f') {
+			digits = 0
+		} else if digits == 8 {
+			return requestID.FindStringIndex(source)
+		}
+	}
+	return nil
+}
+
 // ServiceOf returns the NAME in a source of the form NAME.INSTANCE#GENERATION or NAME#GENERATION, and in a database's db.ID@NAME, or else "db".
 // Any other source is its own service, up to a request's id. Either way, numbers at the end name an instance, as in depot-4.
 // Timelines store the result for verdicts from before format 4, so a change needs a migration.
@@ -127,7 +140,7 @@ func ServiceOf(source string) string {
 	} else if strings.HasPrefix(source, "db.") {
 		_, service, _ := strings.Cut(source, "@")
 		source = cmp.Or(service, "db")
-	} else if id := requestID.FindStringIndex(source); id != nil {
+	} else if id := findRequestID(source); id != nil {
 		source = cmp.Or(source[:id[0]], "unnamed")
 	}
 	return withoutNumber(source)
