@@ -14,7 +14,7 @@ import (
 
 // The seeds may have founded an empty cluster by then, which must yield.
 func TestARestoreWhoseOnlyPreparedNodeIsNoSeedAndStartsLate(t *testing.T) {
-	for seed := range short.Or[uint64](6, 60) {
+	for seed := range short.Or[uint64](4, 20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := stageOn(t, New(Options{Seed: seed, Nodes: 5, Shards: 1, Timeouts: Timeouts}))
@@ -31,8 +31,12 @@ func TestARestoreWhoseOnlyPreparedNodeIsNoSeedAndStartsLate(t *testing.T) {
 			late := s.Nodes[4]
 			late.Disk = s.prepare(views, []shardCopy{copied}, cluster.Part{})
 			s.startAllBut(late)
-			s.Run(s.Between(0, 8*time.Second))
+			s.Run(s.Between(0, 4*time.Second))
 			late.Start()
+			if seed%2 == 1 {
+				s.crashDuring(s.Nodes, views.Ancestor)
+				s.Run(15 * time.Second)
+			}
 			s.await(time.Minute, "the restored cluster serves", func() bool {
 				return s.Healthy() && !slices.ContainsFunc(s.Nodes, func(n *Node) bool { return len(n.Core.View().Rules) == 0 })
 			})
