@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/short"
 )
 
 // The event of these tests passes the first rules, and violates the second, which the loss takes away.
@@ -163,6 +164,48 @@ func TestAnUndecidedPassIsNotHandedOver(t *testing.T) {
 			}
 			if got := s.outcomesOf("decided", "r"); !spareSurvives && !slices.Contains(got, verdict.Satisfied) {
 				t.Errorf("the decided entry has given %v", got)
+			}
+		})
+	}
+}
+
+// A home logs timely answers behind a cut, while the others publish their timeouts. Those are then lost, in any number.
+func TestRandomRecoveriesTurnNoTimeoutIntoAPass(t *testing.T) {
+	for seed := range max(1, *seeds/short.Or[uint64](60, 20)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := stageOn(t, New(Options{Seed: *firstSeed + seed, Nodes: 9, Shards: 1, Timeouts: Timeouts}))
+			s.putRules(raceRules)
+			const keys = 10
+			for key := range keys {
+				s.ack(s.home, ev(fmt.Sprint(key), "ask", "asker", 1))
+			}
+			apart := append([]*Node{s.home}, shuffled(s.Rand, slices.Concat(s.spares, s.others))[:1]...)
+			s.Net.Blocked = func(from, to *Node, _ []byte) bool { return slices.Contains(apart, from) != slices.Contains(apart, to) }
+			for key := range keys {
+				s.After(s.Between(0, time.Second), func() { s.submit(pick(s.Rand, apart...), ev(fmt.Sprint(key), "answer", "asker", 2)) })
+			}
+			reader := s.follow(s.backup)
+			s.await(time.Minute, "the timeouts are published", func() bool { return len(reader.Verdicts) == keys })
+
+			view := s.backup.Core.View()
+			for _, n := range s.Nodes {
+				switch n.Exited = func(error) {}; {
+				case slices.Contains(apart, n):
+					if s.chance(0.5) {
+						n.PowerOff()
+						s.After(s.Between(0, []time.Duration{time.Second, 40 * time.Second}[seed%2]), n.Start)
+					}
+				case seed%2 == 0 || view.Shards[0].Member(n.Core.Control().Self()) != nil:
+					destroy(n)
+				}
+			}
+			s.Net.Blocked = nil
+			s.Run(5 * time.Second)
+			s.recoverAt(s.running()[0])
+			all, err := s.ReadAll()
+			if err != nil || slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Outcome == verdict.Satisfied }) {
+				t.Errorf("the verdicts are %v (%v)", all, err)
 			}
 		})
 	}
