@@ -62,3 +62,18 @@ The handover of older copies stays whole. We had hoped to keep only the half tha
 Refusing those machines would also give up their copies of every other shard. It has no known wrong answer, so deleting it would have bought 500 lines with lost verdicts.
 
 Users lose the automatic choice of a side, restores of only some disks by their marks, and the handover from machines that missed a recovery of the voters.
+
+## Why `protocol` is no shorter for it
+
+We had expected new identities, ages and exact cursors to take 3,000 lines out of `protocol`. It had 43,100 before them, and 42,828 after. A later search for what should have gone found 35 lines: a starting node's wait for a view before it takes a newer time, which had served the choice of a side.
+
+| what was to go | lines left | why it stays |
+|---|---|---|
+| Restores, unfinished recoveries, letters, spares, reigns and origins | 0 | They are gone. |
+| The handover from machines that return | about 700 | A survivor's own older copies need most of it. The rest is what brings published verdicts back. |
+| Gaps, forks and histories | 310 | They notice an undeclared restore. |
+| The evidence of cursors | 96 | One rule was kept, and old cursors must parse. |
+| Pairs and learners | about 160, and branches | The third copy was kept. |
+
+Foundings, identities and backups took about 650 new lines in `control` alone, and the roll call about 700. The guess had allowed 400 for all that came.
+Nothing else is dead: the simulator's short tests run 95% of the package's statements, and no function is unreachable but two that only checkers call. A smaller `protocol` needs fewer promises.

@@ -114,6 +114,7 @@ For an answer that overtakes its trigger, the home's old state shows no cutoff. 
 
 The bit is set for an answer whose past is not in the state, for one under `order: any`, and beside a trigger that was over a minute on its way.
 A host that is its own home holds such an answer for up to 140 ms, and looks at each tick whether its trigger has come. So one in N of the answers under `order: any` waits that long, among N nodes.
+In a simulated flood in which about half of the answers overtake, the check costs 2% of the capacity (1.42 against 1.39 ms an event, one run each).
 To store a stamp that is 0.9 s too late would spare the wait, but would make timely answers `overdue`.
 
 ## What no stamp can mend

@@ -143,7 +143,7 @@ These are **no** limits. Their two runs differ in something that a system could 
 | bug | what would do better |
 |---|---|
 | A trigger and its late answer wait out a restart of all nodes. | Both stamps are moved up to the restart, so an answer that was 58 s late passed in the simulator, with no mark. Their ages still show how far apart they were. The answer is surely timely if that is within its time, and may be `overdue` otherwise. Wall clocks, or a sender that noted when it last heard a node, would bound the outage too. [That pass is now fixed](ages.md#one-time-was-not-enough), and the needless `overdue` is left. |
-| An answer overtakes its trigger at a clock that has stood still. | The home could check every stamp of an answer, as it checks those near a deadline. [That costs round trips](ages.md#a-clock-that-has-stood-still), which is no proof. |
+| An answer overtakes its trigger at a clock that has stood still. | The home could check every stamp of an answer, as it checks those near a deadline. [That costs round trips](ages.md#a-clock-that-has-stood-still), which is no proof. It is [fixed](ages.md#clocks-that-differ-and-answers-that-overtake). |
 | A broker loses what a killed connector has read. | Storing the landmark first [finds it](bugs/kill-between-commits-hid-a-loss.md). That was too dear in the control group, but a shard could store it with the batch. Only the loss of unread records is a limit. |
 | A producer is slow to learn of new partitions. | Reading all partitions to their ends narrows it to records in flight, and finds the test's case. |
 | Partitions were added under a partitioner of one's own. | The growth can't be seen, but a wrong verdict needs a key in two partitions, and the logs show that before the second is judged. |

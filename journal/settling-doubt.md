@@ -49,3 +49,6 @@ In a run of 1,000 orders, the ones that differed were the 22 races. A lost edge 
 ## Cost
 
 A key with no doubt takes 8,060 instructions for each event where it took 7,890, which is 2.1% more of the engine's work (`BenchmarkHop` under cachegrind, the difference of 220,000 and 20,000 events). Its state has the same 182 bytes.
+
+At a node that is far less. We profiled one of five nodes for 150 s at 20,000 events/s with nothing in doubt, on shared cores, and added up all functions of settling and the roll call.
+They had 25 of 3,404 samples, or 0.7%, of which half is the roster's work in each tick. At 1,000 events/s they had none of 133. Branches within other functions are not counted, but the engine's 170 instructions are about 0.1% of an event's 57 µs there.

@@ -95,6 +95,9 @@ func (l *Workload) expectLoss(machines []*Node) {
 	for _, k := range l.keys {
 		s := view.Shards[w.ShardOf(k.name)]
 		held := slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Has == cluster.States && !lost(m.Node) })
+		if mostOf(voters) && len(s.Acceptors())-len(slices.DeleteFunc(s.Acceptors(), lost)) >= cluster.MinQuorum {
+			k.undecidedFrom = max(w.Now-time.Second, 1)
+		}
 		switch {
 		case mostOf(s.Acceptors()):
 			k.fate = forsaken

@@ -45,7 +45,7 @@ func (l *Workload) readOnce() {
 		}
 		got := l.index(r.Verdicts, "a complete read")
 		for _, v := range owed {
-			if l.byName[v.Key].fate < mayExpire && got[instanceOf(v)] != v {
+			if l.byName[v.Key].fate < mayExpire && !l.stillReads(v, got[instanceOf(v)]) {
 				w.Failf("a complete read at %s lacks %+v", n.Name, v)
 			}
 		}

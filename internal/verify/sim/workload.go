@@ -64,7 +64,9 @@ type key struct {
 	lastHost       uint32
 	minRules       uint64 // the newest rules when its first event was sent
 	fate           fate
-	status         request.Status // at the last check
+	// undecidedFrom is set if two of its members are lost with the voters, and so may have gone on alone. The others may not know its later passes to be decided.
+	undecidedFrom time.Duration
+	status        request.Status // at the last check
 }
 
 const never = time.Duration(1<<63 - 1)
