@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"rove.example/rove/internal/tools/local"
 )
@@ -150,14 +151,9 @@ func nodesTime(cluster *local.Cluster) (sum time.Duration) {
 	return sum
 }
 
-// cpuTime is that of a process's living threads, which unlike its own is not rounded to ticks.
-func cpuTime(pid int) (sum time.Duration) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
-	for _, path := range paths {
-		var ran time.Duration
-		text, _ := os.ReadFile(path)
-		_, _ = fmt.Sscan(string(text), &ran) // a thread may have ended
-		sum += ran
-	}
-	return sum
+// cpuTime reads a process's clock, as Linux numbers it. Unlike the count in /proc, it is not rounded to ticks.
+func cpuTime(pid int) time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|2), &used) // the count of acknowledgements shows a death
+	return time.Duration(used.Nano())
 }
