@@ -4,6 +4,8 @@
 long to read. The earlier models checked designs that differ from what was built:
 the real one has Raft's log matching, spares with only a suffix, a list of past epochs, and restarted disks that still give evidence.
 
+The model has since had [two shards and partial syncs](rounds.md#checks).
+
 ## Options
 
 | option | for | against |
