@@ -12,6 +12,8 @@ No verdict could be marked as dealt with, so a list of bad verdicts only grew, a
 | An overdue instance is `late` if and only if a judge with no clock would satisfy it. A cut may leave it open. | `TestAnOverdueInstanceIsLateIfItWouldHaveBeenSatisfied` | an answer need not follow its trigger: the second seed |
 | After the retention, exactly the keys with an open verdict are left. | the first test, and every random run that outlives its retention | open verdicts expire: all 8 seeds that got that far |
 
+The first test ran on 1,000 seeds. One failed, in its restore: four empty seeds founded a cluster before the only node with the backup had started.
+
 ## Where a resolution is stored
 
 These were weighed on paper.
@@ -59,7 +61,21 @@ Under `--retain 10s` a resolved verdict could expire between two such questions,
 
 ## Figures
 
-FIGURES
+`bench/incident.sh`, on three idle nodes on a quiet machine of 32 cores. Each cell is the median of three runs in seconds, and then the slowest.
+
+| command | 10 open of 100 | 10,000 of a million | a million of a million |
+|---|---|---|---|
+| `rove verdicts --open` | 0.04, 0.05 | 0.46, 0.50 | 2.5, 2.6 |
+| the newest 100 of those | 0.04, 0.05 | 0.11, 0.12 | 0.28, 0.32 |
+| their count by rule | 0.04, 0.08 | 0.38, 0.39 | 0.19, 0.23 |
+| `rove token` | 0.49, 0.50 | 0.41, 0.61 | 0.42, 0.46 |
+| `rove resolve` of the last one listed | 0.04, 0.04 | 0.46, 0.51 | 0.81, 1.07 |
+| of the first 10,000 listed, or fewer | 0.05, 0.06 | 0.53, 0.58 | 0.37, 0.44 |
+| of all, with another note | 0.05, 0.06 | 0.66, 0.68 | 28.1, 28.5 |
+| `--open` once all are resolved | 0.04, 0.06 | 0.45, 0.45 | 1.7, 1.7 |
+
+A token waits for a round of the roll call, whatever the size. The slowest case is a million ids, which are ten calls that each read the verdicts again, and keep only 2,048 writes under way.
+I left that, since larger calls would need a good part of a node's memory. None of this was timed beside live traffic, where feeds are paced.
 
 ## Not done
 
