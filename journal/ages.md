@@ -103,6 +103,7 @@ A process that has just been admitted has no bound until then.
 The next 6,500 seeds showed a third cause four times, up to 1.2 s late. While there was no leader, only homes with a deadline saved the time often, so a power cut took back up to 2 s in which most voters had run. All nodes now save it then.
 They also showed that pings which are held up for a second pass for a lead, so that bound ends at 0.25 s.
 After that no late answer passed in 7,800 seeds. Four of them had an answer `overdue` that was timely by 0.5 to 0.6 s, each after leaps of clocks that added up to 0.45 s or more. The promise allows that, and the oracle does not.
+One of 3,900 further seeds then passed an answer 0.9 s late. A node had run on through an outage, and kept a trigger with a stamp from its own time. A node that finds itself ahead now counts that against the triggers that it holds.
 
 For an answer that overtakes its trigger, the home's old state shows no cutoff. Three ways to find such commits were weighed on paper.
 

@@ -110,17 +110,26 @@ func checkedBy(events []waiting) cluster.NodeID {
 // ClockCaughtUp says that cluster time has just stepped forward, by more than limits.ClockBehind.
 // Any event that is here may have come that much later than its stamp says, so no fold of one is sent again.
 func (h *Host) ClockCaughtUp(by time.Duration) {
-	now := h.env.Now
+	h.restamp(func(e *event.Event) { postpone(e, by) }, func(w *waiting) {
+		postpone(w.event(), max(min(by-w.lag, h.env.Now-w.event().Emitted), 0))
+		w.lag, w.firstLag = max(w.lag-by, 0), 0
+	})
+}
+
+// ClockWasAhead says that this node has just found its time to be so far ahead. Any trigger that is here may be that much older.
+func (h *Host) ClockWasAhead(by time.Duration) {
+	h.restamp(func(e *event.Event) { e.Earlier += by }, func(w *waiting) { w.event().Earlier += by })
+}
+
+func (h *Host) restamp(queued func(*event.Event), taken func(*waiting)) {
 	for _, b := range slices.Concat(h.queue.tagged, h.queue.large.all(), h.queue.kept.all()) {
 		for i := b.taken; i < len(b.Events); i++ {
-			postpone(&b.Events[i], by)
+			queued(&b.Events[i])
 		}
 	}
 	for _, b := range h.residents.busy {
 		for i := range b.events {
-			w := &b.events[i]
-			postpone(w.event(), max(min(by-w.lag, now-w.event().Emitted), 0))
-			w.lag, w.firstLag = max(w.lag-by, 0), 0
+			taken(&b.events[i])
 		}
 		if b.phase > parked {
 			h.park(b.resident)
