@@ -94,7 +94,7 @@ def main() -> None:
     options = parser.parse_args()
     while True:
         line = {"at": time.time(), "cores": os.cpu_count(), **machine(), **processes(), **metrics(options.url)}
-        rounded = {name: round(value or 0, 3) for name, value in line.items()}
+        rounded = {name: round(value or 0, 5) for name, value in line.items()}
         print(json.dumps(rounded | {"round_trips": [round_trip(options.peer) for _ in range(PROBES)]}), flush=True)
         time.sleep(options.every)
 
