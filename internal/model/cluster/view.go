@@ -8,7 +8,7 @@ import (
 )
 
 // DefaultShards is the number of shards that a new cluster gets.
-const DefaultShards = 1024
+const DefaultShards = 256
 
 // MaxShards is the most shards that a cluster can have. The layout of the disk depends on it.
 const MaxShards = 4096

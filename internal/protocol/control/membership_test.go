@@ -12,6 +12,9 @@ import (
 	"rove.example/rove/internal/verify/short"
 )
 
+// manyShards is the default of the earlier releases, which their clusters keep.
+const manyShards = 1024
+
 func TestFoundingNeedsEverySeed(t *testing.T) {
 	w := newWorld(t, 1, 5, 64)
 	start(w.nodes[0], w.nodes[1], w.nodes[3], w.nodes[4])
@@ -76,7 +79,7 @@ func (w *world) leave(machines ...*machine) time.Duration {
 
 func TestRollingRestartKeepsEveryShardFullyCopied(t *testing.T) {
 	t.Parallel()
-	w := running(t, 3, 5, cluster.DefaultShards)
+	w := running(t, 3, 5, manyShards)
 	first := w.newest.Index
 	for _, m := range w.nodes {
 		id, drained := m.Self(), w.leave(m)
@@ -238,7 +241,7 @@ func TestASeedReplaysTheSameHistory(t *testing.T) {
 func TestAThousandNodes(t *testing.T) {
 	t.Parallel()
 	for _, n := range short.Or([]int{400}, []int{400, 1000}) {
-		w := newWorld(t, 12, n, cluster.DefaultShards)
+		w := newWorld(t, 12, n, manyShards)
 		measure := func(what string, f func() time.Duration) {
 			w.messages, w.bytes = 0, 0
 			took := f()

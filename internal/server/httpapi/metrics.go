@@ -74,6 +74,8 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 	}
 	if standing.View != nil {
 		page.cluster(standing)
+	}
+	if listsRules(standing) {
 		page.triggers(s.seen.refresh(s.ctx, s.backend), slices.DeleteFunc(s.describeRules(standing), func(r schema.RuleStatus) bool { return r.Shadow }))
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, statsTimeout)
@@ -86,6 +88,15 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 		page.internals(standing.View, &counts.Internals)
 		page.verdicts(standing, counts.Verdicts)
 	}
+}
+
+// listsRules reports whether a node has series for every rule. Only one with shards can publish verdicts, and the others are far more.
+func listsRules(standing *Standing) bool {
+	if standing.View == nil {
+		return false
+	}
+	self := standing.View.Node(standing.Self)
+	return self != nil && self.Stores()
 }
 
 func oneIf(b bool) float64 {
@@ -189,11 +200,13 @@ func (p page) verdicts(standing *Standing, published map[request.RuleReason]uint
 			counts[request.RuleReason{RuleOutcome: request.RuleOutcome{Entity: entity, Rule: rule, Outcome: verdict.Inconclusive}, Reason: reason}] = 0
 		}
 	}
-	for _, entity := range standing.Rules.Entities() {
-		zeros(entity.Name, verdict.Monitor)
-		for _, rule := range entity.Rules {
-			if !rule.Shadow {
-				zeros(entity.Name, rule.Name)
+	if listsRules(standing) {
+		for _, entity := range standing.Rules.Entities() {
+			zeros(entity.Name, verdict.Monitor)
+			for _, rule := range entity.Rules {
+				if !rule.Shadow {
+					zeros(entity.Name, rule.Name)
+				}
 			}
 		}
 	}

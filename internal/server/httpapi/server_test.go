@@ -223,6 +223,18 @@ func TestMetrics(t *testing.T) {
 		`rove_http_refusals_total{code="bad_event"} 1`, `rove_cluster_nodes{state="up"} 3`)
 }
 
+func TestANodeWithoutShardsListsOnlyTheRulesThatItHasCounted(t *testing.T) {
+	for _, without := range []func(*cluster.Node){func(n *cluster.Node) { n.Holds = false }, func(n *cluster.Node) { n.Reserve = true }} {
+		h := start(t)
+		h.change(func(s *Standing) { without(s.View.Node(s.Self)) })
+		page := h.get("/metrics", 200)
+		h.contains(page, `rove_verdicts_total{entity="parcel",outcome="violated",rule="order"} 3`)
+		if strings.Contains(page, `reason="unsure",rule="*"} 0`) || strings.Contains(page, "rove_rule_trigger_seen") {
+			t.Errorf("it has series for every rule:\n%s", page)
+		}
+	}
+}
+
 func TestClusterSaysWhatIsWrong(t *testing.T) {
 	h := start(t)
 	healthy := h.get("/v1/cluster", 200)

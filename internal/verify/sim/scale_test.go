@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -18,7 +17,7 @@ func TestLargeClusters(t *testing.T) {
 	for _, nodes := range short.Or([]int{100}, []int{100, 400, 1000}) {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			f, err := Trial{
-				Seed: *firstSeed, Nodes: nodes, Holders: nodes, Shards: cluster.DefaultShards,
+				Seed: *firstSeed, Nodes: nodes, Holders: nodes, Shards: manyShards,
 				Rate: *perNode * float64(nodes), Life: 500 * ms, For: time.Second, Kill: true,
 			}.Run()
 			if err != nil {

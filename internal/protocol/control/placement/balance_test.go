@@ -8,6 +8,9 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
+// manyShards is the default of the earlier releases, which their clusters keep.
+const manyShards = 1024
+
 // fleet is a planner whose copies finish at once.
 type fleet struct {
 	Planner
@@ -18,7 +21,7 @@ type fleet struct {
 }
 
 func newFleet(t *testing.T, nodes int) *fleet {
-	f := &fleet{t: t, v: &cluster.View{Shards: make([]cluster.Shard, cluster.DefaultShards)}}
+	f := &fleet{t: t, v: &cluster.View{Shards: make([]cluster.Shard, manyShards)}}
 	for i := range f.v.Shards {
 		f.v.Shards[i].Mode = cluster.Fresh
 	}
@@ -106,7 +109,7 @@ func (f *fleet) wantEven() {
 func TestChangesMoveOnlyOneNodesShare(t *testing.T) {
 	for _, nodes := range []int{5, 25, 400, 1000} {
 		f := newFleet(t, nodes)
-		homes := cluster.DefaultShards/nodes + 1
+		homes := manyShards/nodes + 1
 		want := func(what string, copies, most int) {
 			t.Helper()
 			if copies > most {

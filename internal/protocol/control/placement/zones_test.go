@@ -74,7 +74,7 @@ func TestZonesHoldThroughJoinsDeathsAndDepartures(t *testing.T) {
 			f := newZonedFleet(t, sizes...)
 			f.wantApart()
 			for i := range 6 {
-				homes := cluster.DefaultShards/len(f.ring) + 1
+				homes := manyShards/len(f.ring) + 1
 				f.joinZone(i % len(sizes))
 				copies := f.settle(true)
 				f.wantApart()
