@@ -10,7 +10,7 @@ import (
 // A frame that puts the beat later moves it by one part in driftSteps, since that frame may only have been slow.
 const driftSteps = 16
 
-// Metronome is a node's beat by a client's clock. One goroutine may call Hear, and any may call Wait.
+// Metronome is a node's beat by a client's clock. Any goroutine may use it.
 type Metronome struct{ period, at atomic.Int64 }
 
 // Hear takes the payload of a Beat frame.

@@ -39,6 +39,7 @@ type Agent struct {
 	ctx       context.Context
 	log       *slog.Logger
 	adoptions chan struct{}
+	beat      clientproto.Metronome
 	searches  searches
 
 	mu       sync.Mutex
@@ -94,7 +95,7 @@ func (a *Agent) servePump(ctx context.Context, l *line, from *bufio.Reader, head
 	if err != nil {
 		return err
 	}
-	s := newSession(&h.Identity, nodes, a.reporter(h.Process))
+	s := a.newSession(&h.Identity, nodes, a.reporter(h.Process))
 	s.line.Store(l)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -135,7 +136,7 @@ func (a *attempt) deliverRest(ctx context.Context) {
 
 // serveAdoption delivers the file of a pump's dead neighbour, which has the pump's clock.
 func (a *Agent) serveAdoption(ctx context.Context, l *line, from *bufio.Reader, poll []byte, nodes []drain.Node) error {
-	s := newSession(new(ring.Identity), nodes, nil)
+	s := a.newSession(new(ring.Identity), nodes, nil)
 	r := codec.NewReader(poll)
 	s.pumped.noteTime(r.Uint())
 	select {

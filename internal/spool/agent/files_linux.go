@@ -143,7 +143,7 @@ func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ri
 	if r := (&relay{identity: &h.Identity, route: route}); h.OwnDrainer && !f.follow(ctx, func(conn net.Conn) { r.serve(ctx, conn) }) {
 		return nil
 	}
-	s := newSession(&h.Identity, nil, a.reporter(h.Process))
+	s := a.newSession(&h.Identity, nil, a.reporter(h.Process))
 	for pause := time.Duration(0); ; pause = retryEvery {
 		if !sleep(ctx, pause) || f.removed() {
 			return nil

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/spool/drain"
 	"rove.example/rove/internal/spool/ring"
 )
@@ -25,6 +26,7 @@ const (
 // session delivers the ring of another process, from its file, from what its pump sends, or from both.
 type session struct {
 	nodes    []drain.Node
+	beat     *clientproto.Metronome
 	identity ring.Identity
 	file     io.ReaderAt  // nil on a dialled line
 	stored   ring.Storage // nil unless it is the writer's own file
@@ -44,8 +46,8 @@ type session struct {
 	storing    *time.Timer // is set while the stored progress is behind
 }
 
-func newSession(id *ring.Identity, nodes []drain.Node, report func(error)) *session {
-	s := &session{nodes: nodes, identity: *id, report: report, searched: func() {}}
+func (a *Agent) newSession(id *ring.Identity, nodes []drain.Node, report func(error)) *session {
+	s := &session{nodes: nodes, beat: &a.beat, identity: *id, report: report, searched: func() {}}
 	s.nextQuestion = rand.Uint64N(1 << 48) // so that a reply to another drainer fits no question
 	return s
 }
@@ -77,7 +79,7 @@ func (s *session) start(ctx context.Context, h *ring.Header) (run func()) {
 		a.blocks = ring.NewFile(s.file)
 	}
 	s.pumped.consume(h.Progress.Free)
-	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit})
+	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit, Beat: s.beat})
 	s.mu.Lock()
 	s.current.Store(a)
 	a.drainer.Claim(s.claims)
@@ -235,7 +237,7 @@ func (a *attempt) Progressed() {
 	p := a.progress()
 	far := p.Free-a.storedFree >= a.step()
 	if !far && a.storing == nil && a.stored != nil {
-		a.storing = time.AfterFunc(storeWithin, a.store)
+		a.storing = time.AfterFunc(drain.Together(storeWithin), a.store)
 	}
 	a.tellProgress(&p)
 	a.mu.Unlock()

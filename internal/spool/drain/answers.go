@@ -2,6 +2,7 @@ package drain
 
 import (
 	"fmt"
+	"time"
 
 	"rove.example/rove/internal/model/clientproto"
 )
@@ -36,7 +37,7 @@ func (l *link) readAnswers() error {
 			l.drainer.pace.deciding.Store(types)
 			continue
 		case clientproto.Beat:
-			l.drainer.pace.beat.Hear(payload, l.drainer.now())
+			l.drainer.beat.Hear(payload, time.Since(epoch))
 			continue
 		case clientproto.Questions:
 			if err := l.takeQuestions(payload); err != nil {

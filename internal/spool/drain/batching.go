@@ -18,9 +18,17 @@ const (
 	gapsInAnswer = 8
 	// A writer is in a hurry once more than this fraction of its buffer is in use.
 	hurryShare = 8
+	// A drainer that shares its wake-ups goes on looking for so long after an item. That costs less than its bell.
+	sharedLooksFor = time.Second / 2
 	// So many items pay for one look of the drainer's that finds none.
 	itemsForAPoll = 2
 )
+
+// epoch is the start of the clock by which drainers keep the beat.
+var epoch = time.Now()
+
+// Together returns the wait for the next multiple of an interval, at which all of a process's timers fire in one wake-up.
+func Together(interval time.Duration) time.Duration { return interval - time.Since(epoch)%interval }
 
 // batchInterval chooses the time between a link's batches. A write costs both ends more than the events in it,
 // so the slower the node answers, the fuller the batches get. It times one item at once, as TCP does.
@@ -75,7 +83,6 @@ type pace struct {
 	nextBatch atomic.Int64 // the earliest time to read the ring again
 	nextCut   atomic.Int64 // and for an event that can decide something to cut the user's Linger short
 	onBeat    atomic.Bool  // nobody waits, and the node knows that
-	beat      clientproto.Metronome
 	deciding  atomic.Pointer[clientproto.TypeSet]
 }
 
@@ -128,7 +135,16 @@ func (s *Drainer) untilBeat() (wait time.Duration, ok bool) {
 	if !s.pace.onBeat.Load() || s.config.Linger != 0 {
 		return 0, false
 	}
-	return s.pace.beat.Wait(s.now())
+	return s.beat.Wait(time.Since(epoch))
+}
+
+// looksAgain takes note of a look at the ring, and reports whether to take the next one unasked.
+func (s *Drainer) looksAgain(found int, gap time.Duration, onBeat bool) bool {
+	if found > 0 {
+		s.foundAt = s.now()
+	}
+	pays := s.pollCredit.again(found, gap)
+	return s.config.Linger == 0 && (pays || onBeat && (found > 0 || s.config.Beat != nil && s.now()-s.foundAt < sharedLooksFor))
 }
 
 // linger returns how long the first event of a batch waits.

@@ -87,6 +87,8 @@ type Config struct {
 	Memory int
 	// Linger is as the Go library's option.
 	Linger time.Duration
+	// Beat, if set, is shared with the process's other drainers, so that one wake-up serves all.
+	Beat *clientproto.Metronome
 }
 
 // Stats counts what is not in a ring.Progress.
@@ -100,6 +102,7 @@ type Drainer struct {
 	timer   *time.Timer   // fires when the next batch is due
 	wakeup  chan struct{} // ends a sleep at once
 	pace    pace
+	beat    *clientproto.Metronome
 
 	resent, connects atomic.Uint64
 	linked           atomic.Bool
@@ -114,7 +117,8 @@ type Drainer struct {
 	urgent      bool  // somebody waits, or the buffer is filling
 	ids         []event.ID
 	pollCredit  pollCredit
-	claimed     *link // where questions come
+	foundAt     time.Duration // of the last record
+	claimed     *link         // where questions come
 	claimedUpTo int
 	timeout     time.Duration
 	returnAfter time.Duration
@@ -148,7 +152,7 @@ func New(r Ring, config Config) *Drainer {
 	from := &config.From
 	s := &Drainer{
 		config: config, ring: r, started: time.Now(), timer: time.NewTimer(0), wakeup: make(chan struct{}, 1),
-		timeout: minTimeout, returnAfter: minReturn, movingSince: -movePatience, lossy: from.Lossy,
+		beat: cmp.Or(config.Beat, new(clientproto.Metronome)), timeout: minTimeout, returnAfter: minReturn, movingSince: -movePatience, lossy: from.Lossy,
 		ledger: ledger{read: from.Free, counts: from.Freed, freed: from.Freed},
 		tally:  tally{counted: from.Freed.Dropped, uncounted: noPosition, counting: noPosition},
 	}

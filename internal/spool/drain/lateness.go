@@ -91,7 +91,7 @@ func (l *link) lateAt() (at time.Duration, owed bool) {
 	since := max(l.sent[i].sentAt, l.excusedUntil)
 	limit := l.drainer.answerTimes.limit()
 	if l.deferrable {
-		limit = max(limit, minLate+l.drainer.pace.beat.Period())
+		limit = max(limit, minLate+l.drainer.beat.Period())
 		since += gathering
 		for ; i < uint64(len(l.sent)); i++ {
 			if l.awaited(l.base+i, l.sent[i]) {

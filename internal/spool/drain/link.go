@@ -353,7 +353,11 @@ func (l *link) check() {
 	if l.waiting || !l.later.empty() || owed && now >= lateAt {
 		s.Wake()
 	}
-	l.watch.Reset(tick)
+	wait := tick
+	if l.stalled == 0 && l.headAge == 0 && l.later.empty() { // nothing counts against the node yet
+		wait = (Together(tick)+tick/2)%tick + tick/2
+	}
+	l.watch.Reset(wait)
 }
 
 // shouldLeave reports whether a new stream would do better. The caller holds mu.

@@ -41,11 +41,11 @@ func (s *Drainer) collect(gap time.Duration, patient bool) {
 	p.onBeat.Store(patient && !s.urgent && !s.unread && s.config.Buffer >= leastOnBeat)
 	wait, onBeat := s.untilBeat()
 	if onBeat {
-		gap = p.beat.Period()
+		gap = s.beat.Period()
 	} else {
 		wait = gap
 	}
-	if s.config.Linger == 0 && (s.pollCredit.again(count, gap) || onBeat && count > 0) { // a look on the beat costs no more than a bell
+	if s.looksAgain(count, gap, onBeat) {
 		p.armed.Store(true)
 		s.timer.Reset(wait)
 	} else {
