@@ -50,10 +50,9 @@ They have every record of format 1 but `States`, whose conversion of two lines n
 | lines of Go without tests | added | deleted |
 |---|---|---|
 | the migration, of which 995 are the new package | 1,163 | 756 |
-| drop filters that one shard kept for all | 264 | 557 |
 | values that the first release rounded | 25 | 245 |
 
-**The tree lost only about 100 lines, where the review had guessed 800.** `protocol` lost 480, and the live packages 1,100. A reader that moves must also write, and may borrow no type, so it grows. The staging is new besides.
+**The tree gained about 190 lines, where the review had guessed that it would lose 800.** A reader that moves must also write, and may borrow no type, so it grows. The staging is new besides.
 
 ## What can't be a step
 
@@ -71,13 +70,14 @@ Verdicts, headers and cursors with missing fields stay readable as well.
 
 | option | finding |
 |---|---|
-| Keep the keeper, and each node's copy | It is 400 lines, for clients that nodes no longer serve. |
+| **Keep the keeper, and each node's copy** | Chosen in the end. It is about 300 lines, for clients that nodes no longer serve. |
 | Let such a filter claim every key | It is safe, but marks a whole entity for weeks, with no way back. |
-| **One in a view stays there. A node refuses a disk whose shards name one.** | Chosen. Every node has the view, so formats 1 to 3 need only the probe. Formats 4 and 5 have `rove end-filter`, and the refusal leaves the disk to them. |
+| One in a view stays there. A node refuses a disk whose shards name one. | Built as `08a87dd8`, and taken back. It saved 293 lines, but a disk that a release had stored no longer opened. |
+| Convert it to a split filter | Impossible: the two forms hash keys differently, and the keys are not stored. |
+| Move it from shard 0 back to the view | On paper: a leader of format 5 would move it to the shards again during a rolling upgrade, and each home would have to wait for the move. That is the keeper's logic once more. |
 
-If a node of format 5 brings one later, it claims every key. The walk no longer visits a filter in the view, so an idle key that its own release had not marked yet gets the mark at its next event, lookup or deadline.
-
-The first refusal did not end with the filter. On real nodes that were killed just after `rove end-filter`, all three disks had the entry and no word that it was committed. So an end in the log's tail counts.
+We had taken a refusal with advice for a way of opening. But an operator may have only a backup, or no old binary, and `rove end-filter` lets the filter's keys pass.
+No test objected, because no fixture had an unsplit filter in its shards. The fixture `bb9736ec-in-5a0151f3` has one, and `TestEveryFixtureOpens` wants its two keys marked and no others.
 
 ### Rounded values
 

@@ -26,7 +26,7 @@ func ReadFilter(kind Kind, payload []byte) (dropfilter.Report, error) {
 	case kind == SplitFilter && dropfilter.Filter(f).Valid():
 		return dropfilter.SplitReport(entity, f), nil
 	case kind == Filter && bytes.Equal(f, dropfilter.Everything):
-		return dropfilter.ReportOfAll(entity), nil
+		return dropfilter.WholeReport(entity, f), nil
 	}
 	return dropfilter.Report{}, fmt.Errorf("a drop filter of %d bytes: %w", len(f), codec.ErrMalformed)
 }

@@ -1,33 +1,29 @@
 package cluster
 
 import (
-	"slices"
+	"reflect"
 	"testing"
-	"time"
+
+	"rove.example/rove/internal/base/protostruct"
 )
 
-// Package compat has the sparse filters that the releases stored.
-func TestTheFirstReleasesFilter(t *testing.T) {
-	f := make([]byte, 256<<10)
-	for _, bit := range []uint32{1120538, 1546589, 1558131, 1614251} { // as that release's clients set them for parcel P1
-		f[bit/8] |= 1 << (bit % 8)
+func TestBothMeaningsOfField70AreRead(t *testing.T) {
+	type third struct {
+		RefoundedIn uint64 `proto:"70"`
 	}
-	v := View{Drops: []StoredDrops{{Filter: f}, {Entity: "flooded", Filter: []byte{0xff}}}}
-	if !v.Suspects("parcel", "P1") || v.Suspects("parcel", "P2") || !v.Suspects("flooded", "any") {
-		t.Error("a filter is misread")
+	type fourth struct {
+		Amendments []Amendment `proto:"70"`
 	}
-}
-
-// The first two releases stored no Wait.
-func TestAStoredFilterLastsForTheLongerWait(t *testing.T) {
-	v := View{Drops: []StoredDrops{{ID: 1, Latest: time.Hour}, {ID: 2, Latest: time.Hour, Wait: 5 * time.Hour}}}
-	v.Timeouts.RetainIdle = time.Hour
-	for _, c := range []struct {
-		wait, now time.Duration
-		want      []uint64
-	}{{2, 4, nil}, {2, 5, []uint64{1}}, {2, 8, []uint64{1, 2}}, {0, 100, nil}} {
-		if got := v.OutlivedDrops(func(string) time.Duration { return c.wait * time.Hour }, c.now*time.Hour); !slices.Equal(got, c.want) {
-			t.Errorf("%+v: got %v", c, got)
-		}
+	amended := fourth{[]Amendment{{Entity: "parcel", Version: 3}}}
+	settings, err := protostruct.Read[Settings](protostruct.Append(protostruct.Append(nil, third{1 << 32}), amended))
+	if want := (Settings{RefoundedIn: 1 << 32, Amendments: amended.Amendments}); err != nil || !reflect.DeepEqual(settings, want) {
+		t.Fatalf("got %+v (%v)", settings, err)
+	}
+	if got, err := protostruct.Read[fourth](protostruct.Append(nil, settings)); err != nil || !reflect.DeepEqual(got, amended) {
+		t.Errorf("the fourth release reads that as %+v (%v)", got, err)
+	}
+	view := View{Settings: settings}
+	if !view.OwesReset(&Shard{ResetEpoch: 9}) || view.OwesReset(&Shard{ResetEpoch: 1<<32 + 1}) {
+		t.Error("a recovery that the third release began does not reset exactly the shards that it had yet to reset")
 	}
 }

@@ -98,7 +98,7 @@ func (p Part) setIn(dense Part) Part {
 // Union returns a new part with the keys of both.
 func (p Part) Union(other Part) Part {
 	if !p.dense() && !other.dense() {
-		if merged := mergeLists(p, other); len(merged) < PartSize {
+		if merged := mergeLists(p, other, fingerprintBytes); len(merged) < PartSize {
 			return merged
 		}
 	}
@@ -108,7 +108,7 @@ func (p Part) Union(other Part) Part {
 // Load estimates how full the part is.
 func (p Part) Load() Load {
 	if p.dense() {
-		return BloomLoad(CountBits(p), PartSize*8, probes)
+		return bloomLoad(countBits(p), PartSize*8, probes)
 	}
 	keys := float64(len(p) / fingerprintBytes)
 	return Load{Keys: keys, Strangers: keys / (1 << 32)}
@@ -121,15 +121,13 @@ type Load struct {
 	Strangers float64
 }
 
-// BloomLoad is that of a Bloom filter with so many bits set.
-func BloomLoad(set, size int, probes float64) Load {
+func bloomLoad(set, size int, probes float64) Load {
 	fill := float64(set) / float64(size)
 	return Load{Keys: -float64(size) / probes * math.Log(max(1-fill, 1/float64(size))), Strangers: math.Pow(fill, probes)}
 }
 
-// mergeLists merges two ascending lists of fingerprints, and leaves out the repeats. One of them is usually short.
-func mergeLists(short, long []byte) []byte {
-	const width = fingerprintBytes
+// mergeLists merges two ascending lists of numbers of one width, and leaves out the repeats. One of them is usually short.
+func mergeLists(short, long []byte, width int) []byte {
 	if len(short) > len(long) {
 		short, long = long, short
 	}
@@ -150,8 +148,7 @@ func setAll(bitmap, from []byte) {
 	}
 }
 
-// CountBits counts those that are set.
-func CountBits(bitmap []byte) (n int) {
+func countBits(bitmap []byte) (n int) {
 	for _, b := range bitmap {
 		n += bits.OnesCount8(b)
 	}

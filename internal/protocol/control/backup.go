@@ -24,7 +24,7 @@ type backedUpView struct {
 
 // BackUpView returns what encodes the present state, with its rules. Any goroutine may call that.
 func (c *Control) BackUpView() func() []byte {
-	s, now, format := c.state, c.Now(c.now), c.Format()
+	s, now, format := c.state, c.Now(c.now), c.format()
 	return func() []byte { return seal(format, backedUpView{now, state.Diff(&state.State{}, s)}) }
 }
 
@@ -69,7 +69,7 @@ func readView(blob []byte) (*Backup, error) {
 func (b *Backup) Prepare(env Env, part cluster.Part) {
 	c := &Control{env: env, state: b.State}
 	restore := savedRestore{Pending: true, Prepared: prepared{part.Index, part.Count()}}
-	c.saveWithTexts(seal(c.Format(), savedState{Clock: b.clock, State: c.texts.Whole(b.State, false), Restore: restore}))
+	c.saveWithTexts(seal(c.format(), savedState{Clock: b.clock, State: c.texts.Whole(b.State, false), Restore: restore}))
 }
 
 // prepared is the part of a backup's shards that a disk has. The zero value is none.

@@ -58,7 +58,7 @@ func (c *Control) flushDisk() {
 	}
 	d.begun, d.begunIndex, d.begunAt, d.begunRules, d.wanted = d.begun+1, c.state.Index, c.now, rules, false
 	d.clockTerm = term
-	c.saveWithTexts(seal(c.Format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.texts.Whole(c.state, false), c.missed, c.lineage, savedRestore{c.marked(), c.prepared}, term + 1, c.pledge.identity}))
+	c.saveWithTexts(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.texts.Whole(c.state, false), c.missed, c.lineage, savedRestore{c.marked(), c.prepared}, term + 1, c.pledge.identity}))
 }
 
 // savedState is all that a node keeps of the control group.

@@ -60,13 +60,13 @@ func (c *Control) sendByCourier(to string, msg []byte) {
 // sendThrough sends a message only by way of a third node.
 func (c *Control) sendThrough(third string, k kind, body any, to string) {
 	m := c.newMessage(k, body)
-	c.passOn(errand{To: to, Message: seal(c.Format(), &m), Once: true}, third)
+	c.passOn(errand{To: to, Message: seal(c.format(), &m), Once: true}, third)
 }
 
 // passOn takes no detour, so a node that the leader hears is never more than one third away from it, as routing needs.
 func (c *Control) passOn(e errand, addr string) {
 	if m := c.newMessage(kindErrand, e); addr != c.cfg.Addr {
-		c.env.SendDirect(addr, seal(c.Format(), &m))
+		c.env.SendDirect(addr, seal(c.format(), &m))
 	}
 }
 

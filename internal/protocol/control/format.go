@@ -29,8 +29,8 @@ func (c *Control) missedUpgrade() bool {
 	})
 }
 
-// Format is the one in which this node sends and saves.
-func (c *Control) Format() byte { return byte(max(c.state.Format, cluster.OldestFormat)) }
+// format is the one in which this node sends and saves.
+func (c *Control) format() byte { return byte(max(c.state.Format, cluster.OldestFormat)) }
 
 // newerFormatError says that a cluster's format is beyond this program.
 type newerFormatError uint64

@@ -6,24 +6,28 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// MissedDrops returns a filter of an earlier release that this node alone has brought back from a gap.
-func (c *Control) MissedDrops() (d cluster.StoredDrops, found bool) {
-	if len(c.missed.Drops) == 0 {
+// StoredDrops returns a filter that an earlier release stored, and that this node is to take to the shards.
+// The leader does so for those of the view, and any node for those that it alone has brought back from a gap.
+func (c *Control) StoredDrops() (d cluster.StoredDrops, found bool) {
+	all := c.missed.Drops
+	if c.leader != nil && len(all) == 0 {
+		all = c.state.Drops
+	}
+	if len(all) == 0 {
 		return d, false
 	}
-	return c.missed.Drops[0], true
+	return all[0], true
 }
 
-// ForgetMissedDrops says that the shards have that.
-func (c *Control) ForgetMissedDrops(done func()) {
-	c.missed.Drops = c.missed.Drops[1:]
-	c.persist(true)
-	done()
-}
-
-// EndStoredDrops takes filters out of the view.
-func (c *Control) EndStoredDrops(ids []uint64, done func(error)) {
-	c.ask(request{Op: opMovedDrops, Unused: ids}, done)
+// ForgetDrops says that the shards have one of those. If that fails, StoredDrops returns it again.
+func (c *Control) ForgetDrops(id uint64, done func()) {
+	if len(c.missed.Drops) > 0 && c.missed.Drops[0].ID == id {
+		c.missed.Drops = c.missed.Drops[1:]
+		c.persist(true)
+		done()
+		return
+	}
+	c.call(request{Op: opMovedDrops, Unused: []uint64{id}}, func(uint64, error) { done() })
 }
 
 func withoutDrops(all []cluster.StoredDrops, ids []uint64) []cluster.StoredDrops {

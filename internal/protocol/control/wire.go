@@ -152,7 +152,7 @@ func (c *Control) send(k kind, body any, addrs ...string) {
 	if addrs = c.bulk.admit(m.Body, addrs, c.now); len(addrs) == 0 {
 		return
 	}
-	msg := seal(c.Format(), &m)
+	msg := seal(c.format(), &m)
 	for _, addr := range addrs {
 		if addr != c.cfg.Addr && addr != "" {
 			c.env.Send(addr, msg)

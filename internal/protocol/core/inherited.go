@@ -1,13 +1,6 @@
 package core
 
-import (
-	"fmt"
-
-	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/dropfilter"
-)
-
-// moveInherited takes what earlier releases kept in the control group to the shards, one thing at a time, and ends the drop filters that stay there.
+// moveInherited takes what earlier releases kept in the control group to the shards, one thing at a time: the seen event types, and the drop filters.
 func (c *Core) moveInherited() {
 	if c.moving {
 		return
@@ -22,23 +15,7 @@ func (c *Core) moveInherited() {
 	}
 	if names := c.control.StoredSeen(); len(names) > 0 {
 		c.calls.AddSeen(names, onceStored(c.control.ForgetSeen))
-	} else if d, found := c.control.MissedDrops(); found {
-		all := dropfilter.ReportOfAll(d.Entity)
-		all.Latest, all.Wait = d.Latest, d.Wait
-		c.calls.ReportDrops(all, onceStored(c.control.ForgetMissedDrops))
-	} else if ids := c.env.View.OutlivedDrops(c.env.DropWait, c.env.Now); len(ids) > 0 {
-		c.moving = true
-		c.control.EndStoredDrops(ids, func(error) { c.moving = false })
+	} else if d, found := c.control.StoredDrops(); found {
+		c.calls.ReportDrops(d.Report(), onceStored(func(done func()) { c.control.ForgetDrops(d.ID, done) }))
 	}
-}
-
-// CheckFilters refuses a disk with a filter that would claim every key, while the release that can read it may still have the disk back.
-func (c *Core) CheckFilters() error {
-	for _, l := range c.lanes {
-		if id := l.shards.UnsplitFilter(); id != "" && c.control.Format() < cluster.SixthFormat {
-			return fmt.Errorf("the drop filter %s is from a client library of bb9736ec or earlier, and this release can't read it: "+
-				"start the node with the release that it had, and wait until `rove status` no longer lists the filter, or run `rove end-filter %[1]s`", id)
-		}
-	}
-	return nil
 }

@@ -12,8 +12,10 @@ import (
 // The kinds of errand. An errand has a Route, an ID and a body, and may be done any number of times.
 // Its KindErrandDone has the ID and a body.
 const (
-	// KindDrops has a dropfilter.Report.
+	// KindDrops has a dropfilter.Report. The answer to one with a Whole has the Origin and the Revision of the filter that took it in.
 	KindDrops Kind = 24
+	// KindAskKept has a dropfilter.Name. The answer has its revision, which is 0 if the shard lacks it, and then the Whole.
+	KindAskKept Kind = 25
 	// KindSeen has a revision and a list of names of event types. The answer has the shard's revision, and may go on with all its names.
 	KindSeen Kind = 26
 

@@ -1,10 +1,12 @@
 package query
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
@@ -17,6 +19,8 @@ const (
 	parcelTime, longestDropsGap, bytesAtOnce = time.Millisecond, time.Second, 1 << 20
 	// maxDropBytes bounds the parcels that shards have yet to take.
 	maxDropBytes = 128 << 20
+	// fetchByteTime is the rest after the fetch of a kept filter, for each of its bytes, up to longestDropsGap.
+	fetchByteTime = time.Microsecond
 )
 
 // drops takes reports of drops to the shards. A report that is not answered in time goes on, since its client may end before the shard returns.
@@ -33,6 +37,7 @@ type drops struct {
 type address struct {
 	shard int
 	name  dropfilter.Name
+	whole bool
 }
 
 // parcel is what some reports have for one shard.
@@ -68,6 +73,10 @@ func (c *Calls) ReportDrops(r dropfilter.Report, done func(error)) {
 	}
 	waiting := []*dropReport{{giveUp: c.env.Now + giveUpAfter, done: done}}
 	d.reports = append(d.reports, waiting...)
+	if len(r.Whole) > 0 {
+		d.post(cluster.KeeperShard, r, waiting)
+		return
+	}
 	groups := r.Parts.Split(shards)
 	for shard := range shards {
 		if r.Parts = groups[shard%len(groups)]; r.All || len(r.Parts) > 0 {
@@ -80,7 +89,7 @@ func (d *drops) post(shard int, r dropfilter.Report, reports []*dropReport) {
 	if d.queued == nil {
 		d.queued, d.sent = map[address]*parcel{}, map[address]bool{}
 	}
-	to := address{shard, r.Name}
+	to := address{shard, r.Name, len(r.Whole) > 0}
 	p := d.queued[to]
 	if p == nil {
 		p = &parcel{address: to, Report: r}
@@ -108,16 +117,23 @@ func (c *Calls) sendDrops() {
 		}
 		count, size, d.sent[p.address] = count+1, size+p.Bytes(), true
 		delete(d.queued, p.address)
-		c.startErrand(&errand{shard: p.shard, kind: peerproto.KindDrops, body: p.Append(nil), done: func(*codec.Reader) { c.delivered(p) }})
+		c.startErrand(&errand{shard: p.shard, kind: peerproto.KindDrops, body: p.Append(nil), done: func(r *codec.Reader) { c.delivered(p, r) }})
 		return true
 	})
 	d.sendAt = c.env.Now + min(max(time.Duration(count)*parcelTime, env.TickEvery), longestDropsGap)
 }
 
-func (c *Calls) delivered(p *parcel) {
+func (c *Calls) delivered(p *parcel, answer *codec.Reader) {
 	d := &c.drops
 	delete(d.sent, p.address)
 	d.bytes -= p.Bytes()
+	if p.whole { // the keeper has it, so the shards can name it
+		named := p.Report
+		named.Origin, named.Revision, named.Whole = answer.Uint(), answer.Uint(), nil
+		for shard := range c.env.View.Shards {
+			d.post(shard, named, p.reports)
+		}
+	}
 	for _, r := range p.reports {
 		if r.open--; r.open == 0 {
 			r.end(nil)
@@ -136,6 +152,26 @@ func (c *Calls) tickDrops() {
 	for _, r := range late {
 		r.end(request.ErrUnavailable)
 	}
+	for _, kept := range c.env.KeptCopies() {
+		if kept.Revision < kept.Wanted && !kept.Lost && !kept.Fetching && c.env.Now >= kept.FetchAt {
+			c.fetchKept(kept)
+		}
+	}
+}
+
+func (c *Calls) fetchKept(kept *env.KeptCopy) {
+	wanted := kept.Wanted
+	kept.Fetching = true
+	c.startErrand(&errand{call: c.newCall(giveUpAfter), shard: cluster.KeeperShard, kind: peerproto.KindAskKept, body: kept.Name.Append(nil), done: func(r *codec.Reader) {
+		if kept.Fetching = false; r == nil {
+			return
+		}
+		revision, whole := r.Uint(), dropfilter.Whole(bytes.Clone(r.Rest()))
+		if kept.Lost = revision < wanted || !whole.Valid(); !kept.Lost {
+			kept.Whole, kept.Load, kept.Revision = whole, whole.Load(), revision
+		}
+		kept.FetchAt = c.env.Now + min(time.Duration(len(whole))*fetchByteTime, longestDropsGap)
+	}})
 }
 
 // DropFilters lists the filters in force. First it ends the one with an ID, unless that is "".
@@ -144,14 +180,7 @@ func (c *Calls) DropFilters(end string, done func(request.Survey)) {
 	if end != "" {
 		timeout = giveUpAfter
 	}
-	c.count(&peerproto.Survey{Topic: peerproto.OfDrops, EndDrops: end}, timeout, func(s request.Survey) {
-		for _, d := range c.env.View.Drops {
-			wait := max(d.Wait, c.env.DropWait(d.Entity))
-			left := max(0, c.env.View.DropTimeLeft(d.Period(), wait, c.env.Now))
-			s.Filters = addFilter(s.Filters, request.DropFilter{Period: d.Period(), Load: d.Load(), Wait: wait, Left: left})
-		}
-		done(s)
-	})
+	c.count(&peerproto.Survey{Topic: peerproto.OfDrops, EndDrops: end}, timeout, done)
 }
 
 // addFilter adds one shard's share to a list in order.

@@ -14,7 +14,7 @@ import (
 // An entry changes each record by itself, so a member that is being copied to can apply it.
 const (
 	filterPrefix = "D"
-	// keptPrefix begins the record of the keys of an unsplit filter, in format 5.
+	// keptPrefix begins the record of a Whole that this shard keeps for all: its revision, and then the filter.
 	keptPrefix = "W"
 )
 
@@ -95,36 +95,24 @@ func (r *Replica) Filters() []*Filter {
 }
 
 // InheritsFilter reports whether the tail adds to a filter.
-func (r *Replica) InheritsFilter() bool { return r.tailHas(Drops) }
-
-func (r *Replica) tailHas(op Op) bool {
+func (r *Replica) InheritsFilter() bool {
 	for i := range r.TailLen() {
-		if r.Entry(i).Op == op {
+		if r.Entry(i).Op == Drops {
 			return true
 		}
 	}
 	return false
 }
 
-// UnsplitFilter returns the ID of one that does not claim every key anyway, or "". A disk may not show yet that its end is committed.
-func (r *Replica) UnsplitFilter() string {
-	for _, f := range r.Filters() {
-		if f.Unsplit() && !f.All && !r.tailHas(EndDrops) {
-			return f.ID()
-		}
-	}
-	return ""
-}
-
 // addDrops applies a Drops entry.
 func (r *Replica) addDrops(index uint64, encoded []byte) {
 	in := codec.NewReader(encoded)
 	report := dropfilter.ReadReport(&in)
-	name := string(report.Name.Append(nil))
-	if report.Whole { // format 5 takes a filter that is gone to claim every key
-		r.disk.Delete(r.batches, catalogPrefix+keptPrefix+name)
+	if len(report.Whole) > 0 {
+		r.keep(&report)
 		return
 	}
+	name := string(report.Name.Append(nil))
 	change := func(key string, merge func(old []byte) []byte) {
 		old := r.disk.Get(r.batches, catalogPrefix+filterPrefix+key)
 		if value := merge(old); !bytes.Equal(old, value) {
@@ -153,4 +141,30 @@ func (r *Replica) endDrops(name []byte) {
 		r.disk.Delete(r.batches, key)
 	}
 	r.filters.list = slices.DeleteFunc(r.filters.list, func(f *Filter) bool { return bytes.Equal(f.Name.Append(nil), name) })
+}
+
+// KeptKey is the key of the catalog's record for a kept filter.
+func KeptKey(name dropfilter.Name) string { return string(name.Append([]byte(keptPrefix))) }
+
+// Kept returns a committed Whole that this shard keeps, or a revision of 0. It is valid until any replica changes.
+func (r *Replica) Kept(name dropfilter.Name) (f dropfilter.Whole, revision uint64) {
+	in := codec.NewReader(r.disk.Get(r.batches, catalogPrefix+KeptKey(name)))
+	revision = in.Uint()
+	return in.Rest(), revision
+}
+
+// AllKept yields the name and size of each, under the terms of Monitors.
+func (r *Replica) AllKept(yield func(name dropfilter.Name, bytes int) bool) {
+	for key, value := range r.CatalogRecords(keptPrefix, "") {
+		if in := codec.NewReader(codec.Unview(key)); !yield(dropfilter.ReadName(&in), len(value)) {
+			return
+		}
+	}
+}
+
+func (r *Replica) keep(report *dropfilter.Report) {
+	old, revision := r.Kept(report.Name)
+	if union := report.Whole.Union(old); !bytes.Equal(union, old) {
+		r.disk.Put(r.batches, catalogPrefix+KeptKey(report.Name), append(codec.Uint(nil, revision+1), union...))
+	}
 }

@@ -30,16 +30,12 @@ func (st *seat) suspects(name string) bool {
 	entity, key := cluster.SplitKey(name)
 	mark := dropfilter.MarkOfName(name)
 	return e.View.Suspects(entity, key) || slices.ContainsFunc(filters, func(f *replica.Filter) bool {
-		return f.Covers(entity) && (f.All || f.Unsplit() || f.Has(mark))
+		if !f.Covers(entity) {
+			return false
+		}
+		kept := e.KeptCopy(f.Name)
+		return f.All || f.Has(mark) || kept != nil && kept.Revision > 0 && kept.Whole.Has(entity, key)
 	})
-}
-
-// UnsplitFilter asks one of the replicas, since every shard names each such filter.
-func (s *Set) UnsplitFilter() string {
-	if i := slices.IndexFunc(s.seats, func(st *seat) bool { return st != nil && st.replica.Has != cluster.Nothing }); i >= 0 {
-		return s.seats[i].replica.UnsplitFilter()
-	}
-	return ""
 }
 
 // unmarkedSuspect reports whether a filter owes a monitor its mark.
@@ -47,12 +43,24 @@ func (st *seat) unmarkedSuspect(key string, header *replica.Header) bool {
 	return header.Flags&peerproto.Marked == 0 && st.suspects(key)
 }
 
-// knowsSuspects reports whether suspects has all keys whose drops were acknowledged.
-func (h *home) knowsSuspects() bool { return h.log.AppliedInherited() || !h.replica.InheritsFilter() }
+// lacksKeys reports whether a filter names a kept one that this node has yet to fetch.
+func (h *home) lacksKeys(f *replica.Filter) bool {
+	return f.Form != dropfilter.Split && !f.All && h.env.WantKept(f.Name, f.Revision).Revision < f.Revision
+}
 
-// takeDrops commits a report. One that format 5 has taken from a client that is no longer served gets no answer.
+// knowsSuspects reports whether suspects has all keys of a monitor's entity whose drops were acknowledged.
+func (h *home) knowsSuspects(name string) bool {
+	if !h.log.AppliedInherited() && h.replica.InheritsFilter() {
+		return false
+	}
+	entity, _ := cluster.SplitKey(name)
+	return !slices.ContainsFunc(h.replica.Filters(), func(f *replica.Filter) bool { return f.Covers(entity) && h.lacksKeys(f) })
+}
+
+// takeDrops commits a report. One that names a kept filter first waits for this node's copy, and claims all keys if there is none to be had.
 func (h *home) takeDrops(a asker, r dropfilter.Report) {
-	if r.Whole {
+	if len(r.Whole) > 0 {
+		h.keepWhole(a, r)
 		return
 	}
 	filters := h.replica.Filters()
@@ -64,6 +72,12 @@ func (h *home) takeDrops(a asker, r dropfilter.Report) {
 	}
 	if len(filters) >= maxFilters && r.Entity != "" && isNew() {
 		return
+	}
+	if r.Form != dropfilter.Split {
+		kept := h.env.WantKept(r.Name, r.Revision)
+		if r.All = kept.Revision < r.Revision; r.All && !kept.Lost {
+			return
+		}
 	}
 	h.changeFilter(replica.Drops, r.Append(nil))
 	h.finishErrand(a, nil)
@@ -80,7 +94,7 @@ func (h *home) filtersSettled() bool {
 	return h.log.AppliedInherited() && h.replica.Applied() >= h.suspicion.changedAt
 }
 
-// tendFilters raises each filter's Wait to that of the newest rules, which may have come after it.
+// tendFilters raises each filter's Wait to that of the newest rules, which may have come after it. One whose keeper has lost it claims all keys.
 func (h *home) tendFilters() {
 	s := &h.suspicion
 	if h.env.Now < s.tendAt || !h.filtersSettled() || h.full() {
@@ -88,7 +102,7 @@ func (h *home) tendFilters() {
 	}
 	s.tendAt = h.env.Now + tendEvery
 	for _, f := range h.replica.Filters() {
-		terms := dropfilter.Terms{Wait: h.env.DropWait(f.Entity)}
+		terms := dropfilter.Terms{Wait: h.env.DropWait(f.Entity), All: h.lacksKeys(f) && h.env.KeptCopy(f.Name).Lost}
 		if f.Max(terms) != f.Terms {
 			raised := dropfilter.Report{Name: f.Name, Terms: terms}
 			h.changeFilter(replica.Drops, raised.Append(nil))
@@ -113,6 +127,7 @@ func (h *home) surveyFilters(a asker, end string) {
 	for _, f := range h.replica.Filters() {
 		if end != "" && f.ID() == end {
 			h.changeFilter(replica.EndDrops, f.Name.Append(nil))
+			h.closeKept()
 		}
 	}
 	h.afterBarrier(a.node, func() {
@@ -129,7 +144,10 @@ func (h *home) shareOf(f *replica.Filter) dropfilter.Load {
 	shards := len(h.env.View.Shards)
 	load, groups := f.Load(), float64(dropfilter.Groups(shards))
 	load.Keys, load.Strangers = load.Keys*groups, load.Strangers*groups/dropfilter.Buckets
-	if f.All || f.Unsplit() {
+	if kept := h.env.KeptCopy(f.Name); kept != nil {
+		load = kept.Load
+	}
+	if f.All {
 		load.Strangers = 1
 	}
 	return dropfilter.Load{Keys: load.Keys / float64(shards), Strangers: load.Strangers / float64(shards)}

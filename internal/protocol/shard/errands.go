@@ -29,6 +29,10 @@ func (h *home) serveErrand(from cluster.NodeID, kind peerproto.Kind, r *codec.Re
 		if known, names := r.Uint(), codec.ReadList(r, (*codec.Reader).View); r.Err() == nil {
 			h.takeSeen(a, known, names)
 		}
+	case peerproto.KindAskKept:
+		if name := dropfilter.ReadName(r); r.Err() == nil {
+			h.sendKept(a, name)
+		}
 	}
 }
 

@@ -33,7 +33,7 @@ func (h *home) expireAll(expired []expiry) {
 		var group deletions
 		for _, x := range some {
 			begun := slices.ContainsFunc(h.expiring, func(other expiry) bool { return other.key == x.key }) || slices.Contains(group.keys, x.key)
-			if !begun && !h.isDeleting(x.key) && h.knowsSuspects() && !h.expire(&x, &group) {
+			if !begun && !h.isDeleting(x.key) && h.knowsSuspects(x.key) && !h.expire(&x, &group) {
 				h.expiring = append(h.expiring, x)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 
 // sendFrontier names events whose past has all that is committed of a key.
 func (h *home) sendFrontier(a asker, key string) {
-	if !h.knowsSuspects() || !h.resolveDoubt(key) {
+	if !h.knowsSuspects(key) || !h.resolveDoubt(key) {
 		return
 	}
 	rec, answer := h.replica.Latest(key), peerproto.Frontier{}

@@ -11,7 +11,7 @@ import (
 
 // lookUp first gives the monitor any mark that it is owed.
 func (h *home) lookUp(from cluster.NodeID, m peerproto.Lookup) {
-	if m.Key = own(m.Key); !h.knowsSuspects() || !h.resolveDoubt(m.Key) {
+	if m.Key = own(m.Key); !h.knowsSuspects(m.Key) || !h.resolveDoubt(m.Key) {
 		return
 	}
 	h.afterBarrier(from, func() {

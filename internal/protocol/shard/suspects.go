@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -17,7 +18,7 @@ const firstWalkRests, mostWalkRests, longestWalkRest = 4, 32, time.Minute
 // suspicion is a home's walks, which mark the monitors in its drop filters. A monitor that is born later gets its mark from a timer.
 // A filter is walked after it has got keys, by a new home unless the log says that no mark is owed, and once more when its time is over. Only that last walk ends it.
 type suspicion struct {
-	walked map[dropfilter.Name]uint64 // the Changed of each when a round began that left no mark owing
+	walked map[dropfilter.Name]contents // as each was when a round began that left no mark owing
 	round  *round
 
 	rests     time.Duration // after the last round
@@ -52,9 +53,19 @@ type round struct {
 	took     time.Duration
 }
 
-type dueFilter struct {
+// contents differs whenever the home may know of more keys in a filter. A copy that was forgotten has missed the births since.
+type contents struct {
 	changed uint64
-	last    bool
+	kept    *env.KeptCopy
+}
+
+func (h *home) contentsOf(f *replica.Filter) contents {
+	return contents{f.Changed, h.env.KeptCopy(f.Name)}
+}
+
+type dueFilter struct {
+	contents
+	last bool
 }
 
 // walkSuspects takes the round a little further.
@@ -64,9 +75,9 @@ func (h *home) walkSuspects() {
 		return
 	}
 	if h.recall() == inherited {
-		s.recall, s.walked = recorded, map[dropfilter.Name]uint64{}
+		s.recall, s.walked = recorded, map[dropfilter.Name]contents{}
 		for _, f := range h.replica.Filters() {
-			s.walked[f.Name] = f.Changed
+			s.walked[f.Name] = h.contentsOf(f)
 		}
 	}
 	if s.round == nil {
@@ -99,11 +110,11 @@ func (h *home) recall() recall {
 	return s.recall
 }
 
-// recordWalked is for a home that has walked all filters.
+// recordWalked is for a home that has walked all filters. Those that shard 0 keeps can get keys with no entry here, so they are never recorded.
 func (h *home) recordWalked() {
 	s, filters := &h.suspicion, h.replica.Filters()
 	if s.recall != unrecorded || len(filters) == 0 || len(h.timers.prompts) > 0 || h.env.Now < s.owedAt+tendEvery ||
-		h.replica.Applied() < s.owingAt || !h.filtersSettled() {
+		h.replica.Applied() < s.owingAt || !h.filtersSettled() || slices.ContainsFunc(filters, func(f *replica.Filter) bool { return f.Form != dropfilter.Split }) {
 		return
 	}
 	s.recall = recorded
@@ -133,14 +144,14 @@ func (h *home) newRound() (r *round) {
 	for _, f := range h.replica.Filters() {
 		was, walked := h.suspicion.walked[f.Name]
 		last := h.hasOutlived(f)
-		if walked && was == f.Changed && !last {
+		if h.lacksKeys(f) || walked && was == h.contentsOf(f) && !last {
 			continue
 		}
 		if r == nil {
 			r = &round{filters: map[dropfilter.Name]dueFilter{}, after: h.replica.End()}
 		}
-		endsUnwalked = endsUnwalked || last && (!walked || was != f.Changed)
-		r.filters[f.Name] = dueFilter{f.Changed, last}
+		endsUnwalked = endsUnwalked || last && (!walked || was != h.contentsOf(f))
+		r.filters[f.Name] = dueFilter{h.contentsOf(f), last}
 		if !slices.Contains(r.entities, f.Entity) {
 			r.entities = append(r.entities, f.Entity)
 		}
@@ -194,11 +205,11 @@ func (h *home) endRound(r *round) {
 		return
 	}
 	before, settled := s.walked, h.filtersSettled()
-	s.walked = map[dropfilter.Name]uint64{}
+	s.walked = map[dropfilter.Name]contents{}
 	for _, f := range h.replica.Filters() {
 		if due, ok := r.filters[f.Name]; ok {
-			s.walked[f.Name] = due.changed
-			if due.last && due.changed == f.Changed && settled && h.hasOutlived(f) {
+			s.walked[f.Name] = due.contents
+			if due.last && due.contents == h.contentsOf(f) && settled && h.hasOutlived(f) {
 				h.changeFilter(replica.EndDrops, f.Name.Append(nil))
 			}
 		} else if was, ok := before[f.Name]; ok {

@@ -17,16 +17,8 @@ func (n *node) AddDropFilter(ctx context.Context, r dropfilter.Report) error {
 
 // DropFilters implements httpapi.Backend.
 func (n *node) DropFilters(ctx context.Context, end string) (request.Survey, error) {
-	view := n.Standing().View
-	if view == nil {
+	if n.Standing().View == nil {
 		return request.Survey{}, request.ErrUnavailable
-	}
-	for _, d := range view.Drops {
-		if d.Period().ID() == end {
-			if err := n.command(ctx, func(done func(error)) { n.core.Enter().Control().EndStoredDrops([]uint64{d.ID}, done) }); err != nil {
-				return request.Survey{}, err
-			}
-		}
 	}
 	return call(ctx, n, func(done func(request.Survey, error)) {
 		n.core.Enter().Calls().DropFilters(end, func(s request.Survey) { done(s, nil) })

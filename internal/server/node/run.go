@@ -315,9 +315,6 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner, Refuses: n.peers.Refuses, ClusterKeys: n.secrets.ClusterKeys,
 		Vanished: n.noteVanished, Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
 	}, func() time.Duration { return time.Since(n.began) })
-	if err == nil {
-		err = n.core.Peek().CheckFilters()
-	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())
 	}

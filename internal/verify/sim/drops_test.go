@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,10 +15,10 @@ import (
 )
 
 func TestSuspicionBlocksNoJudging(t *testing.T) {
-	for _, entity := range []string{Entity, ""} {
+	for entity, filter := range map[string]dropfilter.Whole{Entity: dropfilter.Everything, "": bytes.Repeat([]byte{0xff}, dropfilter.FirstSize)} {
 		s := newStage(t, 3, 2)
 		s.ack(s.home, ev("live", "x", "s", 1))
-		s.report(dropfilter.ReportOfAll(entity))
+		s.report(dropfilter.WholeReport(entity, filter))
 		s.Run(5 * time.Second)
 		for _, key := range []string{"live", "later"} {
 			s.ack(s.home, ev(key, "x", "t", 1))

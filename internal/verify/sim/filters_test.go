@@ -47,7 +47,7 @@ func TestAnOperatorSeesAFilterAndEndsIt(t *testing.T) {
 		s := newStage(t, 3, shards)
 		keys := numbered("k", 1000)
 		s.addDrops(keys...)
-		s.report(dropfilter.ReportOfAll("flooded"))
+		s.report(dropfilter.WholeReport("flooded", dropfilter.Everything))
 		list := s.filters("")
 		if len(list) != 2 {
 			t.Fatalf("the filters are %+v", list)
@@ -103,14 +103,25 @@ func TestMostVotersTakeNoFilterWithThem(t *testing.T) {
 	s.wantBirths(keys, request.Inconclusive)
 }
 
-// A node of format 5 names a filter whose keys it has given to one shard.
-func TestAnUnsplitFilterClaimsEveryKeyOfItsEntity(t *testing.T) {
+// Many entities' filters push the first out of the keeper, and a restart takes the nodes' copies.
+func TestAShardWhoseKeptFilterIsGoneClaimsEveryKeyOfItsEntity(t *testing.T) {
 	t.Parallel()
-	s := newStage(t, 3, 1)
+	s := newStage(t, 3, 2)
+	s.report(dropfilter.WholeReport(Entity, dropfilter.WholeOf(Entity, "k")))
+	s.JumpClocks(s.RetainIdle / 2)
+	stored := 0
+	for _, entity := range numbered("other", 520) {
+		s.AnyReady().Do(func(c *core.Core) {
+			c.Calls().ReportDrops(dropfilter.WholeReport(entity, dropfilter.WholeOf(entity, "k")), func(error) { stored++ })
+		})
+		s.Run(5 * ms)
+	}
+	s.await(time.Minute, "the reports are answered", func() bool { return stored == 520 })
 	s.wantBirths([]string{"spared"}, request.Live)
-	named := dropfilter.SplitReport(Entity, dropfilter.Of(Entity, "unused"))
-	named.Form, named.Origin, named.Revision = 1, 7, 1
-	s.report(named)
+	s.cutPower()
+	s.startAllBut()
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.Run(3 * time.Second)
 	s.wantBirths([]string{"k", "any"}, request.Inconclusive)
 }
 
@@ -173,9 +184,7 @@ func TestAFilterWithNoWaitGetsThatOfTheRules(t *testing.T) {
 	s.putAsAnEarlierRelease(longWithin)
 	s.JumpClocks(2 * s.RetainIdle)
 	s.Run(pastGrace)
-	r := dropfilter.SplitReport(Entity, dropfilter.Of(Entity, "k", "afresh"))
-	r.Latest = time.Second
-	s.report(r)
+	s.report(cluster.StoredDrops{Filter: dropfilter.WholeOf(Entity, "k", "afresh"), Latest: time.Second}.Report())
 	s.wantNewKeyAfter(9*time.Hour, "k", request.Inconclusive)
 	s.wantNewKeyAfter(2*time.Hour, "afresh", request.Live)
 }

@@ -203,13 +203,13 @@ var bugs = []bug{
 	},
 	{
 		name: "filter-not-walked", file: "protocol/shard/suspects.go",
-		old: "if walked && was == f.Changed", with: "if PLANTED || walked && was == f.Changed",
+		old: "if h.lacksKeys(f) || walked", with: "if PLANTED || h.lacksKeys(f) || walked",
 		tests: []string{"TestDropFilterReachesEveryShardAndLaterBirths"},
 	},
 	{
 		name: "filter-lost-is-empty", file: "protocol/shard/drops.go",
-		old: "f.Unsplit() || f.Has(mark)", with: "f.Unsplit() && !PLANTED || f.Has(mark)",
-		tests: []string{"TestAnUnsplitFilterClaimsEveryKeyOfItsEntity"},
+		old: "All: h.lacksKeys(f) &&", with: "All: !PLANTED && h.lacksKeys(f) &&",
+		tests: []string{"TestAShardWhoseKeptFilterIsGoneClaimsEveryKeyOfItsEntity"},
 	},
 	{
 		name: "rules-named-unsaved", file: "protocol/control/texts.go",

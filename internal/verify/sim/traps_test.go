@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -132,11 +131,13 @@ func TestDropUsesUpItsSeq(t *testing.T) {
 	s.wantVerdicts("k * inconclusive dropped", "k in-order inconclusive dropped", "k enough inconclusive dropped")
 }
 
-// addDrops makes a report of each half of the keys.
+// addDrops reports half the keys as today's clients do, and half as earlier ones did.
 func (s *stage) addDrops(keys ...string) {
 	s.t.Helper()
-	for half := range slices.Chunk(keys, (len(keys)+1)/2) {
-		s.report(dropfilter.SplitReport(Entity, dropfilter.Of(Entity, half...)))
+	half := (len(keys) + 1) / 2
+	s.report(dropfilter.SplitReport(Entity, dropfilter.Of(Entity, keys[:half]...)))
+	if half < len(keys) {
+		s.report(dropfilter.WholeReport(Entity, dropfilter.WholeOf(Entity, keys[half:]...)))
 	}
 }
 

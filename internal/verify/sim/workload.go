@@ -222,7 +222,7 @@ func (l *Workload) ChangeRules(n int) {
 	})
 }
 
-// ReportDrops sends two drop filters with a share of the keys, born or not. Each must end up marked.
+// ReportDrops sends drop filters of both forms with a share of the keys, born or not. Each must end up marked.
 // Another client reports every key of another entity, which must mark none.
 func (l *Workload) ReportDrops(share float64) {
 	dropped := []string{"a key that nobody uses"}
@@ -235,8 +235,8 @@ func (l *Workload) ReportDrops(share float64) {
 	half := len(dropped) / 2
 	for _, r := range []dropfilter.Report{
 		dropfilter.SplitReport(Entity, dropfilter.Of(Entity, dropped[half:]...)),
-		dropfilter.SplitReport(Entity, dropfilter.Of(Entity, dropped[:half+1]...)),
-		dropfilter.ReportOfAll("flooded"),
+		dropfilter.WholeReport(Entity, dropfilter.WholeOf(Entity, dropped[:half+1]...)),
+		dropfilter.WholeReport("flooded", dropfilter.Everything),
 	} {
 		l.insist(func(c *core.Core, done func(error)) {
 			c.Calls().ReportDrops(r, done)

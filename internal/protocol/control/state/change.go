@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/protocol/control/consensus"
 )
 
@@ -189,7 +190,7 @@ func (s *State) applyDrops(d *Delta) (valid bool) {
 		drops := &d.Drops[i]
 		if len(drops.Filter) == 0 {
 			drops.Filter = s.filter(drops.ID)
-		} else if !drops.Valid() {
+		} else if !drops.Filter.Valid() {
 			return false
 		}
 		if drops.Filter == nil {
@@ -204,7 +205,7 @@ func (s *State) votersAreValid() bool {
 	return len(s.Voters) > 0 && !slices.ContainsFunc(s.Voters, func(v Voter) bool { return v.ID == 0 || s.Node(v.Node) == nil })
 }
 
-func (s *State) filter(id uint64) []byte {
+func (s *State) filter(id uint64) dropfilter.Whole {
 	for _, d := range s.Drops {
 		if d.ID == id {
 			return d.Filter
