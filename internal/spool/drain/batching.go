@@ -83,6 +83,7 @@ type pace struct {
 	nextBatch atomic.Int64 // the earliest time to read the ring again
 	nextCut   atomic.Int64 // and for an event that can decide something to cut the user's Linger short
 	onBeat    atomic.Bool  // nobody waits, and the node knows that
+	chime     atomic.Pointer[chime]
 	deciding  atomic.Pointer[clientproto.TypeSet]
 }
 
@@ -102,7 +103,20 @@ func (s *Drainer) Alert(eventType string, used uint64) {
 // Arm sees to it that the drainer looks at the ring. Setting its timer may have to wake a thread, which is a system call.
 func (s *Drainer) Arm() {
 	if !s.pace.armed.Load() && !s.pace.armed.Swap(true) {
-		s.timer.Reset(s.linger())
+		s.lookAfter(s.linger())
+	}
+}
+
+func (s *Drainer) lookAfter(wait time.Duration) {
+	if c := s.pace.chime.Load(); c == nil || !s.pace.onBeat.Load() || !c.set(wait) {
+		s.timer.Reset(wait)
+	}
+}
+
+// keepBeat follows a look. A drainer with a process of its own gets a chime when it first goes on the beat.
+func (s *Drainer) keepBeat(onBeat bool) {
+	if onBeat && s.config.Beat == nil && s.pace.chime.Load() == nil {
+		s.pace.chime.Store(newChime(s.Wake))
 	}
 }
 
@@ -143,8 +157,8 @@ func (s *Drainer) looksAgain(found int, gap time.Duration, onBeat bool) bool {
 	if found > 0 {
 		s.foundAt = s.now()
 	}
-	pays := s.pollCredit.again(found, gap)
-	return s.config.Linger == 0 && (pays || onBeat && (found > 0 || s.config.Beat != nil && s.now()-s.foundAt < sharedLooksFor))
+	pays := s.pollCredit.again(found, gap) && (!onBeat || s.pace.chime.Load() == nil) // to set that wakes no thread
+	return s.config.Linger == 0 && (pays || onBeat && s.config.Beat != nil && s.now()-s.foundAt < sharedLooksFor)
 }
 
 // linger returns how long the first event of a batch waits.

@@ -168,6 +168,11 @@ func (s *Drainer) now() time.Duration { return time.Since(s.started) }
 // Run delivers until ctx ends.
 func (s *Drainer) Run(ctx context.Context) {
 	defer s.timer.Stop()
+	defer func() {
+		if c := s.pace.chime.Load(); c != nil {
+			c.close()
+		}
+	}()
 	defer s.notesTimer.Stop()
 	var next stream
 	for failures, nodes := 0, s.config.Nodes; ctx.Err() == nil; {

@@ -40,14 +40,14 @@ func (s *Drainer) collect(gap time.Duration, patient bool) {
 	count := s.readRing()
 	p.onBeat.Store(patient && !s.urgent && !s.unread && s.config.Buffer >= leastOnBeat)
 	wait, onBeat := s.untilBeat()
-	if onBeat {
+	if s.keepBeat(onBeat); onBeat {
 		gap = s.beat.Period()
 	} else {
 		wait = gap
 	}
 	if s.looksAgain(count, gap, onBeat) {
 		p.armed.Store(true)
-		s.timer.Reset(wait)
+		s.lookAfter(wait)
 	} else {
 		p.armed.Store(false) // whatever the next look misses sets the timer again
 		s.ring.Sleep()
