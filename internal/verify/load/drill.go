@@ -128,9 +128,13 @@ func (d *Drill) post(b *Body) {
 // Pace sends at a rate while more allows, and times each event from when it was due.
 // It also sets 100 deadlines a second, of 2 s each, to show how late they fire.
 func (d *Drill) Pace(w Workload, rate float64, more func() bool) {
-	const tick, ticksPerDeadline, mostPosts = 2 * time.Millisecond, 5, 8000
+	const tick, ticksPerDeadline, mostPosts = 2 * time.Millisecond, 5, 2000
 	var posts sync.WaitGroup
-	places, began, sent := make(chan struct{}, mostPosts), d.now(), 0
+	postsInATick := 1
+	if d.PostEvents > 0 {
+		postsInATick += int(rate*tick.Seconds()) / d.PostEvents
+	}
+	places, began, sent := make(chan struct{}, mostPosts*postsInATick), d.now(), 0
 	for n := 1; more() && wait(d.ctx, began+time.Duration(n)*tick-d.now()); n++ {
 		due := began + time.Duration(n)*tick
 		for left := 1; left > 0; {
