@@ -87,19 +87,9 @@ stage_modules() {
 	done
 }
 
-# The simulator's short tests under a second random stream. Those in .ci/stream-failures may fail there, but only with the words after their names.
+# The simulator's short tests under a second random stream.
 stage_stream() {
-	local run=(go test -count=1 -timeout 1h -short ./internal/verify/sim -stream 1) status=0 name symptom output
-	"${run[@]}" -skip "^($(cut -d' ' -f1 .ci/stream-failures | paste -sd'|'))\$" || status=1
-	while read -r name symptom; do
-		if output=$("${run[@]}" -run "^$name\$" 2>&1); then
-			echo "$name passes now: remove it from .ci/stream-failures"
-		elif [[ $output != *"$symptom"* ]]; then
-			echo "$output"
-			status=1
-		fi
-	done <.ci/stream-failures
-	return $status
+	go test -count=1 -timeout 1h -short ./internal/verify/sim -stream 1
 }
 
 stage_nodejs() {

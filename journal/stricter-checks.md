@@ -23,7 +23,7 @@ Only that scenario sets a bound. In one run, its latest timeout was seen 3.98 s 
 ## A second stream in CI
 
 The short tests take 16 minutes of processor time. Nine scripts failed under stream 1. One was a fault of `fillDisks`, whose second call left the first one running, so that disks were full and empty by turns.
-The other eight are in `.ci/stream-failures`, and their causes were not sought. Each may pass, or fail with its own words. It need not fail, since any change to the protocol shifts the draws.
+The other eight were listed as excused until their causes had been found. Each might pass, or fail with its own words. It did not have to fail, since any change to the protocol shifts the draws.
 A later run added `TestRandomFaultsPassNoLateAnswer`, whose seed 17 has a timeout that is 10.09 s late, and `TestARefusedCauseIsNotMissingIfItsOverloadedNodeDies`, which gets a needless `missing_event`. The first left the list when it again [allowed 12 s after a return](bugs/holds-without-a-bound.md).
 
 ## A large key that loses both holders

@@ -18,9 +18,9 @@ The same run now sends 185 MB, and is over before the small events come.
 
 **Test.** `TestLargeEventsJamNoSlowLinks` gives the simulator's machines slow uplinks, and fails any large commit or grant that is sent while its last copy waits.
 
-## What is left
+## The spares were the rest
 
-**The test passes in the first stream partly by luck.** It fails in 9 of 15 streams, and each failure that we looked at had five nodes and events of 100 KB. Every jam that we timed ended by itself.
+**The test then passed in the first stream partly by luck.** It failed in 9 of 15 streams, and each failure that we looked at had five nodes and events of 100 KB. Every jam that we timed ended by itself.
 
 - In eight streams a queue was left after 20 s. A host can't see the home's queue, so it repeats commits that have arrived, and it appeals against a leader that is only busy.
 - In two, a commit was sent again while its copy waited. In the one that we traced, that was after 45 ms. The router lets that pass for 50 ms, since the copy may have arrived without TCP saying so.
@@ -37,3 +37,16 @@ We timed 60 bursts of that size with each of these changes. A run has two bursts
 | no appeals and no repeats | 11 s | 18 s | 72 MB |
 
 So most of the time goes on the log's own entries, which are 54 MB at best. No change that could be kept shortened the longest by much, and none was kept.
+
+We had taken those entries for the floor. Counting the bytes by kind showed that the two other keepers need 10 MB for a burst, and that 27 to 44 were sent. On a full uplink every keeper is late, so both spares stood in, and they need whole states.
+An [earlier try](../a-cut-that-spreads.md) had kept them out while *all* of a leader's links had queues, but a link to a spare has none until it is used.
+
+Spares now stay out while frames wait for both other keepers of a whole shard (`replication/leader.go`). One slow keeper still gets a stand-in. Two that are cut off together wait for the view or a detour.
+
+| 24 bursts | s | the log's entries, MB |
+|---|---|---|
+| before | 9 to 21 | 27 to 44 |
+| no spares at all, as a bound | 4 to 11 | 10 to 15 |
+| **none while both keepers' links have queues** | 4 to 11 | 13 to 22 |
+
+The test then passed in 30 streams of 30, against 9 of 12 just before. The router still lets a repeat pass for 50 ms, which none of those showed.
