@@ -112,3 +112,10 @@ What would change that is fewer rows, such as verdicts and finished names in pag
 `logmodel` now runs two shards that share their rounds and their write-ahead log, and a disk can sync one record at a time. Five planted bugs in rounds each break a script.
 Random runs found three of them. The other two needed written scripts: an answer that joins one for an earlier record, and a record that passes the open one.
 The runs with two shards also raised one false alarm, which one shard can raise too: a member that had never had an entry was taken to delete a copy.
+
+With the beat, `TestTakeoversThatOutpaceTheDisksStarveNoSharedKey` failed in 6 of 32 streams, where it had failed in none of 64. There were two causes.
+
+- A spare's early sync commits a ballot's first entry alone, and the ballots before it were then forgotten with their hosts unanswered. They are now kept until they are answered or replaced. That alone left 2 of 32.
+- Each leg of an election waited for a step. Its members now leave the beat, and none of the 32 fails. At first a redirect took hosts off the beat too, which cost [a noisy cluster](noisy-machines.md) a quarter more CPU.
+
+One of 64 streams failed with that first form, since the control group took the test's slow disks for stalled and called both holders down. That is not fixed.

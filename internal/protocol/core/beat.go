@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/protocol/beat"
 	"rove.example/rove/internal/protocol/host"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // mostHeld events are a batch in themselves. More would use up the quota that all senders share.
@@ -109,6 +110,12 @@ func (c *Core) hurry(haste beat.Haste) {
 	if c.beat.Hurry(c.env.Now, haste) {
 		c.active = c.all
 	}
+}
+
+// changesLead reports whether a message is part of an election. That has many legs, and events that have waited once already wait for it.
+func changesLead(message []byte) bool {
+	kind := replication.KindOf(message)
+	return message[0] == peerproto.KindReplication && (kind == replication.KindPrepare || kind == replication.KindPromise)
 }
 
 // syncIsDue reports whether the log should be synced now.

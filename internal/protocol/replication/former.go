@@ -28,7 +28,6 @@ type formers struct {
 // keepFormer is due when a leader steps down with entries in flight.
 func (g *Group) keepFormer() {
 	fs := &g.formers
-	fs.forget(func(f former) bool { return f.logged <= g.commit })
 	rank := bits.TrailingZeros(fs.run + 1)
 	fs.kept = append(slices.DeleteFunc(fs.kept, func(f former) bool { return f.rank == rank }), former{g.leader, g.promised, g.commit, rank})
 	fs.run++
