@@ -154,6 +154,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [replicating-a-shard](replicating-a-shard.md) | The first protocol, which committed on all three members. | superseded by [the protocol](../docs/internals/protocol.md) |
 | [committing-on-a-quorum](committing-on-a-quorum.md) | The present protocol, and when a member counts as late. | current |
 | [rounds](rounds.md) | Why each shard keeps its log, and what an iteration sends and logs for all of them. | current |
+| [noisy-machines](noisy-machines.md) | Why members are no more patient where all machines stall. | current |
 | [how-many-acceptors](how-many-acceptors.md) | Why a commit takes any three of five. | current |
 | [commits-across-an-epoch](commits-across-an-epoch.md) | Why a leader that has stepped down still answers commits in flight. | current |
 | [checking-the-log](checking-the-log.md) | What the model of the log has searched, and what it leaves out. | current |

@@ -58,6 +58,7 @@ func main() {
 	flag.DurationVar(&t.Pace.Every, "pace", 250*time.Microsecond, "the least time between a busy node's iterations")
 	flag.Float64Var(&t.Pace.Above, "busy", 3000, "inputs a second from which a node is busy")
 	flag.Float64Var(&t.Deferrable, "deferrable", 1, "the share of events whose senders do not wait for the answer")
+	flag.Float64Var(&t.Steal, "steal", 0, "the share of its time that the usual machine stands still, as on a crowded host")
 	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
 	flag.DurationVar(&t.ZoneLoss.For, "zone-loss", 0, "cut one of three zones off for so long, a second into the load")
 	flag.DurationVar(&t.ZoneLoss.Over, "zone-loss-over", 0, "how long that cut takes to reach all its machines")
@@ -96,7 +97,7 @@ func main() {
 	printCounts(&figures)
 	printCPU(&figures, p)
 	printStorage(t, &figures, f)
-	if t.ZoneLoss.For > 0 {
+	if t.ZoneLoss.For > 0 || t.Steal > 0 {
 		printSeconds(figures.Seconds, t.Shards)
 	}
 }
@@ -158,7 +159,8 @@ func printCounts(f *sim.Figures) {
 	seconds := f.Loaded.Length.Seconds()
 	fmt.Printf("The busiest host, each second: %.0f events, %.0f peer frames, %.0f acknowledgements and %.0f senders' packets, with %.2f of its core.\n",
 		float64(busiest.Events)/seconds, float64(busiest.Frames+busiest.FramesIn)/seconds, float64(busiest.Acks)/seconds, float64(busiest.SenderPackets)/seconds, busiest.Busy.Seconds()/seconds)
-	fmt.Printf("Hubs: %d. Ferries missed: %d. Ferried requests late: %d. Nudges: %d. Appeals: %d. Takeovers: %d.\n", f.Hubs, f.Missed, f.Late, f.Nudges, f.Appeals, f.Takeovers)
+	fmt.Printf("Hubs: %d. Ferries missed: %d. Ferried requests late: %d. Nudges: %d. Appeals: %d. Takeovers: %d. Entries to spares: %.2f a commit.\n",
+		f.Hubs, f.Missed, f.Late, f.Nudges, f.Appeals, f.Takeovers, float64(f.SpareEntries)/float64(f.Commits))
 	if f.Failover.Nodes != nil {
 		fmt.Printf("After the kill: longest wait %v, fully copied in %v, control bytes a node %s.\n", f.LongestWait.Round(time.Millisecond),
 			f.WholeAfter, spread(f.Failover, "%.0f", func(c sim.Counts) float64 { return float64(controlBytes(c)) }))
