@@ -300,6 +300,11 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForThreeDisks"},
 	},
 	{
+		name: "round-replayed-in-one-lane", file: "protocol/core/route.go",
+		old: "if spans ||", with: "if spans && !PLANTED ||",
+		tests: []string{"TestRandomFaults"},
+	},
+	{
 		name: "no-fencing", file: "protocol/replication/follower.go", // members acknowledge the entries of a deposed home
 		old: "\t\tg.reject(from, 0)\n",
 		with: `if PLANTED {
