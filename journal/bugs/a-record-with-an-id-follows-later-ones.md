@@ -13,6 +13,6 @@
 **The same id in another partition.** An id's source has its partition's number, so a record that was written again to another partition counted twice.
 One source for all partitions would order a key's records by their arrival from two readers, which invents edges. A witness with one identity for all partitions would double the events, and only mark the key.
 So the monitor looks for the id under the topic's other partitions. If it is there, the new event becomes a silent one that follows it, so that later records and consumers still find what they name. One with other values is a conflict.
-A twin is missed if a cut of a long key has retired every source of its partition.
+At first a twin was missed if a cut of a long key had retired every source of its partition, as once enough other sources had gone idle. A cut now spares one source for each of a key's latest 1,000 partitions, with no port.
 
-**Tests.** `TestARecordWithAnIDNeverFollowsALaterOne` and `TestARecordThatIsWrittenAgainToAnotherPartitionCountsOnce`.
+**Tests.** `TestARecordWithAnIDNeverFollowsALaterOne`, `TestARecordThatIsWrittenAgainToAnotherPartitionCountsOnce` and `TestARecordCountsOnceThoughItsFirstPartitionIsLongPast`.

@@ -138,6 +138,7 @@ func (c *cutter) divide() {
 // divideWith takes how long the sources of live shares may have been idle, and those of shadow ones. It reports whether the zones are few enough.
 func (c *cutter) divideWith(liveCuts, shadowCuts, factsPerZone int) bool {
 	c.ports, c.stays, c.zones = nil, nil, nil
+	c.keepPartitions()
 	c.pinTriggers()
 	for share := range c.allShares().each() {
 		if share&c.shadowShares() != 0 {

@@ -13,10 +13,7 @@ import (
 
 // twinOf returns the event that a record with the same id has given in another partition of its topic.
 func (m *Monitor) twinOf(e *event.Event) (event.ID, bool) {
-	if !event.IsUnnumbered(e.Source) || event.IsSilent(e.Type) {
-		return event.ID{}, false
-	}
-	if topic, _ := rulebook.ConnectedBy(e.Source); topic == "" {
+	if !hasRecordID(e.Source) || event.IsSilent(e.Type) {
 		return event.ID{}, false
 	}
 	own := processOf(e.Source)
@@ -28,6 +25,25 @@ func (m *Monitor) twinOf(e *event.Event) (event.ID, bool) {
 		}
 	}
 	return event.ID{}, false
+}
+
+func hasRecordID(source string) bool {
+	if !event.IsUnnumbered(source) {
+		return false
+	}
+	topic, _ := rulebook.ConnectedBy(source)
+	return topic != ""
+}
+
+// keepPartitions spares the latest such source of each partition, since twinOf learns the partitions from the sources that are not retired.
+func (c *cutter) keepPartitions() {
+	kept := map[string]bool{}
+	for i, s := range slices.Backward(c.history.sources) {
+		if process := processOf(s.name); !kept[process] && len(kept) < c.sizes.Idle && hasRecordID(s.name) {
+			kept[process] = true
+			c.stays.add(i)
+		}
+	}
 }
 
 func (m *Monitor) locate(id event.ID) (at place, retired retiree) {
