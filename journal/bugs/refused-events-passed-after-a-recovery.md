@@ -25,7 +25,7 @@ The entry follows the new leader's first one, and the shard serves nobody until 
 It spares what the catalog describes, since some leader had committed that. So the catalog's counts stay right. It needs format 6.
 
 The price showed in one seed of 1,500 of `TestRandomFaults`. Two members of a shard were lost with most voters, 0.1 s after a pass was published, and the others had not heard of its commit.
-We looked for a proof that nobody had gone on without it, and there is none: in views that were lost, any two members may have gone on alone. The checker now allows `state_lost` for just that case, and for the last second.
+We looked for a proof that nobody had gone on without it, and there is none: in views that were lost, any two members may have gone on alone. The checker now allows `state_lost` for just that case, from a second before the loss until the recovery has ended.
 
 That closed only one way in. Tables that are set aside take in their whole log, and are handed over after a reset, so the same pass came from a returning home and from a spare's log.
 Such tables now note how many entries were undecided, and those batches are handed over with no pass. `rove salvage` still prints them as they are.

@@ -317,13 +317,14 @@ func (l *Workload) loseShard() {
 // acceptLoss has an operator recover the cluster, after a while.
 func (l *Workload) acceptLoss() {
 	w := l.world
-	l.lostLogs = true
+	l.lostLogs, l.recoveredAt = true, never
 	w.Run(w.Between(5*time.Second, 15*time.Second))
 	for range 3 {
 		// No node is ready while the control group itself waits for the operator.
 		running := w.Nodes[slices.IndexFunc(w.Nodes, func(n *Node) bool { return n.Core != nil })]
 		cmp.Or(w.AnyReady(), running).Recover()
 		if w.RunUntil(w.Pending+markWithin, w.Healthy) {
+			l.recoveredAt = w.Now
 			w.Run(time.Second)
 			return
 		}

@@ -36,6 +36,8 @@ type Workload struct {
 	followers []*Reader
 	rules     uint64                       // the newest version whose PUT has returned
 	final     map[instance]verdict.Verdict // every verdict that a check has read
+
+	recoveredAt time.Duration // when the last recovery ended. No later pass may be taken back
 }
 
 // fate is what the faults so far allow to become of a key.
