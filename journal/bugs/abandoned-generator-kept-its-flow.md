@@ -41,6 +41,7 @@ Both are worse than the old bug.
 
 Any other task keeps the block's flow, since it may be the cleanup or have begun in the loop.
 So a task that the reader starts after its `break`, and before it next calls the library, still follows the generator. It has the same context as one that began a line earlier, and its edge is true of the run.
+But a race can pass there, so that stays open (`test_a_task_that_starts_after_a_generator_is_abandoned_has_no_flow`).
 
 **Tests.** `test_an_abandoned_generator_leaves_its_task_no_flow`, `test_a_message_after_an_abandoned_generators_cleanup_does_not_follow_it`, `test_an_abandoned_generator_cleans_up_in_its_own_flow`, `test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended` and `test_work_that_began_under_an_abandoned_generator_keeps_its_flow`.
 The second fix fails `test_collecting_a_generator_sets_no_context_variable`, `test_a_task_that_an_abandoned_generator_starts_has_its_past` and `test_a_loop_keeps_its_generators_past_after_it_leaves_a_wrapper`.

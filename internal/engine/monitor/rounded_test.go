@@ -1,9 +1,46 @@
 package monitor
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/known"
 )
+
+// The state has thirds and tenths of the notes' sizes, from 100 to 199, rounded. These rules have the same such parts, and compute on with them.
+func TestResultsThatWereStoredRoundedDecideOnlyWhatRoundingCannotChange(t *testing.T) {
+	m := load(t, compile(t, offerRules[0], offerRules[1],
+		"when: t as t; require: a as x; where: size(x.note) / 3 * t.three == t.size && size(t.note) > 0",
+		"when: t as t; require: a as x; where: size(x.note) * 0.1 * t.ten >= t.size",
+	), oldOffers(t))
+	var undecided error
+	for i, c := range []struct{ size, equal, atLeast string }{
+		{"99", "violated", "satisfied"},
+		{"100", "rule_error", "satisfied"},
+		{"100.00000000000000001", "rule_error", "satisfied"},
+		{"100.001", "violated", "satisfied"},
+		{"198.999", "violated", "satisfied"},
+		{"199", "rule_error", "rule_error"},
+		{"199.001", "violated", "violated"},
+	} {
+		attrs := strings.Replace(offer(500), "{", `{"three":3,"ten":10,"size":`+c.size+",", 1)
+		m.Fold(new(newEvent("x", i+1, "t", attrs, event.ID{Source: "s", Seq: 100})), 0, timeout)
+		var want []string
+		for rule, outcome := range []string{"violated", "violated", c.equal, c.atLeast} {
+			want = append(want, fmt.Sprintf("r%d x:%d %s", rule, i+1, outcome))
+		}
+		got := outcomes(m.Verdicts())
+		if !slices.EqualFunc(got, want, func(got, want string) bool { return got == want || strings.HasSuffix(got, "rule_error") }) {
+			t.Fatalf("got %q, want %q", got, want)
+		} else if !slices.Equal(got, want) {
+			undecided = fmt.Errorf("a size of %s is undecided: got %q, want %q", c.size, got, want)
+		}
+	}
+	known.Bug(t, undecided, "is undecided")
+}
 
 func TestNewResultsInAnOldMonitorStayExact(t *testing.T) {
 	m := load(t, compile(t, offerRules[0], offerRules[1], offerRules[2],
