@@ -41,7 +41,7 @@ var mutants = []mutant{
 	{"needs_away_keeper", logCode + "leader.go", "if m.role != cluster.Nothing {\n\t\t\teverywhere", "if m.role != cluster.Nothing && !m.away {\n\t\t\teverywhere"},
 	{"needs_old_copy", logCode + "keep.go", "g.PredatesReset() || !g.othersAreWhole()", "g.PredatesReset()"},
 	{"needs_ballot_of_part", logCode + "round.go", "if ballot == r.ballot {", "if r.ballot.Epoch > 0 {"},
-	{"needs_round_synced", logCode + "post.go", "n.unsynced[i].at = n.written;", "n.unsynced[i].at = max(n.written, 1) - 1;"},
+	{"needs_round_synced", logCode + "post.go", "n.unsynced[i].at = n.written", "n.unsynced[i].at = max(n.written, 1) - 1"},
 	{"needs_record_order", logCode + "store.go", "g.node.closeRecord()\n\tg.node.written", "g.node.written"},
 	{"needs_every_part", logCode + "store.go", "if g := group(s.Shard); g != nil {", "if g := group(s.Shard); s.Shard == 0 {"},
 	{"needs_answer_to_wait", logCode + "post.go", "n.unsynced[last].to != to || n.unsynced[last].at != unlogged", "n.unsynced[last].to != to"},
