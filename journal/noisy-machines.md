@@ -29,7 +29,7 @@ The first has 10 to 21 takeovers a second, about as on the machines, but sends o
 **Nothing was changed.** The limit already follows the slowest of some hundreds of answers, so a takeover comes about once in ten seconds for each holder. It counts once for each of that holder's shards.
 In the model, takeovers and spares take a sixth or more off the p99 for 3% more CPU, and their number does not grow during a run.
 
-The model does not show the machines' 15,000 epochs in nine minutes. A takeover begins no epoch, so those came from the control group, probably as it marked holders slow and moved their homes (`control/slow.go`).
+The machines had 15,000 epochs in nine minutes, and four runs of a minute in the model had 0, 0, 87 and 174. A takeover begins no epoch, so those came from the control group, probably as it marked holders slow and moved their homes (`control/slow.go`).
 That would also explain the holders with no home. A shard that is being copied to sends every entry to a spare, which may explain the rest of the spares' share. Neither was checked.
 
 ## What went wrong
