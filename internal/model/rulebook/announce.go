@@ -21,7 +21,7 @@ func without(kinds, others []Unnamed) []Unnamed {
 // Processes with different files may run side by side, so a type goes only when none has claimed it for a while.
 // A first announcement does end at once what the operator has taken back: all types, or the wildcard. With no list of Feeds, it ends those too.
 func (c Connector) Hearing(said Connector, again bool, now uint64) Connector {
-	if c.Name == "" || !again {
+	if c.Says(Connector{}) || !again {
 		c.Name, c.Log, c.Ordered, c.Tracked = said.Name, said.Log, said.Ordered, said.Tracked
 		c.Unnamed = slices.DeleteFunc(slices.Clone(c.Unnamed), func(u Unnamed) bool {
 			return len(said.Unnamed) == 0 || u.Type == AnyType && !slices.Contains(said.Unnamed, u)

@@ -39,3 +39,12 @@ func TestARunningConnectorsTypesStayAndOthersGo(t *testing.T) {
 		}
 	}
 }
+
+func TestADatabaseThatIsListedForItsEntitiesGetsItsLogWithItsFirstType(t *testing.T) {
+	said := Connector{Name: "db.1", Feeds: []string{"order"}}
+	stored := Connector{}.Hearing(said, false, 1)
+	said.Unnamed, said.Log, said.Ordered = []Unnamed{{"invoice", "paid"}}, "db.1/", true
+	if stored = stored.Hearing(said, true, 2); !stored.Orders("db.1/7") || !stored.MayHold("invoice") || !stored.MayHold("order") {
+		t.Errorf("the cluster has %+v after it heard %+v", stored, said)
+	}
+}
