@@ -277,3 +277,19 @@ func TestALivingWritersDamagedRecordHoldsUpNoOther(t *testing.T) {
 		t.Error("it has finished, as if nothing were lost")
 	}
 }
+
+// The kernel grants no lease on a file that is another user's, or that a further drainer has open.
+func TestAWriterWithItsOwnDrainerAndNoSocketIsDeliveredAtItsDeath(t *testing.T) {
+	t.Parallel()
+	node, dir := streamtest.Start(t, 1), streamtest.Spool(t)
+	w := must(ring.NewWriter(ring.Identity{Process: "shop", OwnDrainer: true, Boot: ring.Boot(), Buffer: 32 << 20, Window: 1024, GiveUp: time.Hour}, dir+"/shop", 1<<20))
+	w.Append(ring.NoLimit, clientproto.Events, clientproto.AppendEvent(nil, &event.Event{Entity: "parcel", Key: "last", Type: "paid", ID: event.ID{Source: "s", Seq: 1}}), nil)
+	defer must(os.Open(dir + "/shop.ring")).Close()
+	must(0, os.Remove(dir+"/shop.sock"))
+	node.Drain(t, dir)
+	if time.Sleep(500 * time.Millisecond); len(node.Events()) > 0 || !exists(dir+"/shop.ring") {
+		t.Error("a living writer was taken for dead")
+	}
+	w.Close(0)
+	eventually(t, "the ring is delivered", func() bool { return node.Senders()["shop"] && len(node.Events()) == 1 && !exists(dir+"/shop.ring") })
+}

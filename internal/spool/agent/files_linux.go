@@ -33,6 +33,8 @@ type ringFile struct {
 	*os.File
 	stem  string
 	owner uint32
+	// ownDrainer says that nobody else reads the file until its writer is known to be dead.
+	ownDrainer bool
 }
 
 // openRing follows no link, since the directory's other users may have made one to any file.
@@ -51,7 +53,7 @@ func openRing(stem string) (*ringFile, ring.Header, error) {
 		file.Close()
 		return nil, h, err
 	}
-	return &ringFile{file, stem, stat.Uid}, h, nil
+	return &ringFile{file, stem, stat.Uid, h.OwnDrainer}, h, nil
 }
 
 func (f *ringFile) removed() bool {
@@ -100,9 +102,13 @@ func (f *ringFile) connect() (net.Conn, error) {
 	return conn, err
 }
 
-// isForsaken reports whether no writer has the file. The kernel grants a lease only then, and only to the owner or to root.
+// isForsaken reports whether no writer has the file. One with its own drainer holds a lock.
+// For others it takes a lease, which the kernel grants only to the owner or to root, and only if nobody else has the file open.
 // Failing that, a file with no name counts, since a writer removes its own once all is delivered.
 func (f *ringFile) isForsaken() bool {
+	if locked, err := ring.IsLocked(f.File); f.ownDrainer && err == nil {
+		return !locked
+	}
 	if _, _, errno := syscall.Syscall(syscall.SYS_FCNTL, f.Fd(), syscall.F_SETLEASE, syscall.F_WRLCK); errno != 0 {
 		return f.removed()
 	}

@@ -20,6 +20,8 @@ const (
 	spareShare = 4
 	// growthPause is how long a file does not try to grow after it has failed to.
 	growthPause = 100 * time.Millisecond
+	// These locks belong to an open file, so closing another descriptor of the same process leaves them.
+	getOpenFileLock, setOpenFileLock = 36, 37
 )
 
 // files is a ring's file, mapped at its greatest size, and the socket that shows that its writer lives.
@@ -68,6 +70,11 @@ func createFiles(id *Identity, stem string, slots int) (_ *files, err error) {
 	if !f.hasRoom() {
 		return nil, fmt.Errorf("%s is over three quarters full", directory)
 	}
+	if id.OwnDrainer { // a kernel with no such locks refuses IsLocked too
+		if err := syscall.FcntlFlock(f.file.Fd(), setOpenFileLock, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil && !errors.Is(err, syscall.EINVAL) {
+			return nil, os.NewSyscallError("fcntl", err)
+		}
+	}
 	if _, err := f.file.Write(header); err != nil {
 		return nil, err
 	}
@@ -81,6 +88,13 @@ func createFiles(id *Identity, stem string, slots int) (_ *files, err error) {
 		return nil, err
 	}
 	return f, nil
+}
+
+// IsLocked reports whether a writer with a drainer of its own still has a file. Anyone who can open that may ask.
+func IsLocked(file *os.File) (bool, error) {
+	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
+	err := syscall.FcntlFlock(file.Fd(), getOpenFileLock, &lock)
+	return lock.Type != syscall.F_UNLCK, err
 }
 
 // CheckDirectory refuses all but tmpfs, since a store to any other file can wait for a disk.
