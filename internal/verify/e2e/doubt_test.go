@@ -22,6 +22,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/audit/fault"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 )
 
@@ -289,12 +290,12 @@ func TestDoubtDoesNotSettleWhileARelayStaysDown(t *testing.T) {
 	db := pgtest.Start(t, "")
 	b := openBank(t, local.Options{Args: []string{"--pending-timeout=3s"}})
 	relay, service := db.Relay(b.URLs()...), b.service("front", 1)
-	freeze := func(key string) {
+	freeze := func(entity, key string) {
 		ctx, tx, err := service.Begin(client.Fork(t.Context()), db.DB, nil)
 		b.must(err)
-		b.must(errors.Join(tx.Emit(ctx, quickly, key, "frozen"), tx.Commit()))
+		b.must(errors.Join(tx.Emit(ctx, entity, key, "frozen"), tx.Commit()))
 	}
-	freeze("first")
+	freeze(quickly, "first")
 	b.eventually("the database is listed", func() bool {
 		response, err := http.Get(b.Nodes[0].URL + "/v1/connectors") //nolint:noctx // the nodes end with the test
 		b.must(err)
@@ -305,9 +306,20 @@ func TestDoubtDoesNotSettleWhileARelayStaysDown(t *testing.T) {
 	b.eventually("the relay is given up", func() bool {
 		return slices.ContainsFunc(b.Nodes, func(n *local.Node) bool { return strings.Contains(n.LogTail(), "a sender has vanished") })
 	})
-	freeze("late")
+	freeze(quickly, "late")
+	freeze(byDefault, "late")
 	b.debitAfter502(service, quickly, "late")
+	b.debitAfter502(service, byDefault, "late")
 	b.want(quickly, "late", map[string]int{"no-overdraft unsure": 1, "not-frozen unsure": 1})
+	t.Run("an entity's first row", func(t *testing.T) {
+		var all []verdict.Verdict
+		b.eventually("the debit is judged", func() bool { all = b.monitor(byDefault, "late").Verdicts; return len(all) >= 2 })
+		var broken error
+		if slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Rule == "not-frozen" && v.Settled }) {
+			broken = errors.New("the doubt has settled while the outbox has an earlier event")
+		}
+		known.Bug(t, broken, "has settled")
+	})
 	db.Relay(b.URLs()...)
 	b.eventually("the relay has caught up", func() bool { return db.Count("rove.outbox") == 0 })
 	b.debitAfter502(service, quickly, "later")
