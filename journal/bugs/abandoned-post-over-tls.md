@@ -31,3 +31,11 @@ A plain post with no age is dated as before. It is promised only its arrival, an
 A proxy that tries a second node with the first try's header hides the wait from both. That is time in the network, which no node can measure.
 
 **Tests.** `TestATriggerThatWaitsForAPausedNodeGivesItsAnswerNoMoreTime` pauses a real node, with and without ages. `TestRandomStallsBoundAPostsWait` and `TestAPostThatItsSenderGaveUpKeepsItsAge` check the two bounds.
+
+## What the fix cost
+
+A tester of the cluster paused a node for 12 s, and posted triggers with no age over TLS half a second after it woke. They were dated before the pause, so 20 of 20 prompt answers were `overdue`.
+Such a post now gets the 503 too, since its next try loses at most a second (`TestAPostWithNoAgeIsNotDatedBeforeALongStallThatItFollows`).
+
+Under 2 s the backdating stays, and is a known issue. Trusting a connection that was opened after the stall would end it, but would let a post pass late that had waited in a proxy's queue.
+Refusing sooner would leave a starved node with no posts at all.

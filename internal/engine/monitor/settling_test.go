@@ -127,6 +127,7 @@ func (l *live) step(work func(*Monitor)) Summary {
 	m.Hear(l.heard)
 	m.SetTime(l.now)
 	work(m)
+	m.TakeLate() // as a home does
 	for _, v := range m.Verdicts() {
 		l.verdicts = append(l.verdicts, verdict.ReadBinary(new(codec.NewReader(verdict.AppendBinary(nil, &v))), v.Entity, v.Key))
 	}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -9,6 +10,10 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/server/ingest"
+	"rove.example/rove/internal/verify/known"
 )
 
 // Over TLS a close is data, so the kernel's time of the last arrival is no longer that of the post.
@@ -20,6 +25,35 @@ func TestAPostThatItsSenderGaveUpKeepsItsAge(t *testing.T) {
 	if err := abandonPost(t, (*httptest.Server).StartTLS); err != nil {
 		t.Errorf("over TLS, %v", err)
 	}
+}
+
+func TestAPostWithNoAgeIsNotDatedBeforeALongStallThatItFollows(t *testing.T) {
+	t.Parallel()
+	if older := postAfterStall(t, 12*time.Second); older > maxUncertainty {
+		t.Errorf("it counts as %v older than it is", older)
+	}
+}
+
+func TestAPostIsNotDatedBeforeAShortStallThatItFollows(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if older := postAfterStall(t, 1700*time.Millisecond); older > time.Second {
+		broken = fmt.Errorf("it counts as %v older than it is", older)
+	}
+	known.Bug(t, broken, "older than it is")
+}
+
+// postAfterStall has a post with no age come to a node that has just woken, and returns by how much its triggers are backdated. That is 0 if it was refused.
+func postAfterStall(t *testing.T, length time.Duration) (older time.Duration) {
+	woke := time.Now().Add(-aftermath / 2)
+	s := &Server{backend: start(t).fake}
+	s.stalls.life.Store(&life{sign: woke.Add(30 * time.Second), stalls: []stall{{woke.Add(-length), woke}}}) // no later stall is noticed
+	body := &ingest.Body{Events: make([]event.Event, 1)}
+	arrived := woke.Add(aftermath / 2)
+	if err := s.allowForWait(httptest.NewRequest(http.MethodPost, "/v1/events", nil), body, arrived, arrived); err != nil && !errors.Is(err, errUndated) {
+		t.Fatal(err)
+	}
+	return body.Events[0].Earlier
 }
 
 // abandonPost sends a post to a node that is paused, and closes the connection just before the node wakes.

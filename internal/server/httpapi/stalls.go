@@ -54,6 +54,12 @@ func (s *stalls) before(arrived time.Time) time.Duration {
 	return s.life.Load().at(time.Now()).before(arrived)
 }
 
+// justEnded reports whether a post arrived in the aftermath of the last stall.
+func (s *stalls) justEnded(arrived time.Time) bool {
+	all := s.life.Load().at(time.Now()).stalls
+	return len(all) > 0 && arrived.After(all[len(all)-1].to) && arrived.Sub(all[len(all)-1].to) <= aftermath
+}
+
 func (s *stalls) watch(ctx context.Context) {
 	ticker := time.NewTicker(lifeSign)
 	defer ticker.Stop()

@@ -13,6 +13,7 @@ var accounted = map[string]string{
 	"cluster.Settings.RefoundedIn": "its wire type tells it from Amendments, and its tag names the former number",
 	"replica.recordAside":          "the record with the former number is still read, under another name",
 	"clientproto.flagsKnown":       "it is the sum of the flags",
+	"access.All":                   "it is the sum of the rights, which are neither stored nor sent",
 	"monitor.allFlags":             "it is the sum of the flags",
 	"monitor.recordOverhead":       "it is an estimate of a size",
 	"disk.Families":                "it counts the families, and the run that is stored under the former count still is",
