@@ -74,7 +74,7 @@ That is a tenth, where the goal was 2.5 times. Each change's own gain is from a 
 | A checkpoint sorts its rows as numbers first | About 0.1 more there. Both together took sorting from 0.51 to 0.15. |
 
 **Copies of structs were 6% of a node.** Go builds a struct of over four words apart, and then copies it with wide loads. Such a load can't take its bytes from several narrow stores, so it waits until all earlier stores have reached the cache, misses included.
-`codec.Reader` had five words. In a profile these show as samples just after a `MOVUPS` from the stack.
+`codec.Reader` had five words, and now has an offset of 32 bits. We saw only later that a hot file can pass 4 GiB, so that takes a new reader for each row. No test has so large a file. In a profile these show as samples just after a `MOVUPS` from the stack.
 
 ## What was wrong, or not kept
 

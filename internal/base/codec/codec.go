@@ -51,7 +51,7 @@ type Reader struct {
 	failed bool
 }
 
-// NewReader reads from b, which has less than 4 GiB.
+// NewReader reads less than 4 GiB from b. For more, go on with a new one for its Rest.
 func NewReader(b []byte) Reader { return Reader{data: b} }
 
 // Err reports whether any read failed.

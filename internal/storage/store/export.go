@@ -131,6 +131,7 @@ func (t frozenTable) read(visit func(key string, value []byte) bool) (err error)
 	next, nextValue := in.View(), in.Bytes()
 	visitCached := func() {
 		more = len(nextValue) == 0 || visit(next, nextValue)
+		in = codec.NewReader(in.Rest()) // the table may have more than one reader takes
 		next, nextValue = in.View(), in.Bytes()
 	}
 	hasCached := func() bool { return more && in.Err() == nil }

@@ -83,7 +83,7 @@ func readHot(dir directory, m marker, restore func(space disk.Space, key string,
 	if crc32.Checksum(data, castagnoli) != m.hotSum {
 		return fmt.Errorf("%s is corrupt: its checksum is wrong", path)
 	}
-	for r := codec.NewReader(data); r.Len() > 0; {
+	for r := codec.NewReader(data); r.Len() > 0; r = codec.NewReader(r.Rest()) { // the file may have more than one reader takes
 		space, key, value := disk.Space(r.Uint()), r.View(), r.Bytes()
 		if r.Err() != nil {
 			return fmt.Errorf("%s is corrupt: %w", path, r.Err())
