@@ -63,6 +63,8 @@ type limiter struct {
 	overtakenUntil, overtakenAge time.Duration
 	round                        round
 	lag                          lag
+	// lateSince is, for each shard, when the first of its late answers in a row came, or 0. Only a large cluster has it.
+	lateSince []time.Duration
 }
 
 // round is what a limiter has seen since it last took stock.
@@ -71,8 +73,20 @@ type round struct {
 	all, late   int           // commits
 	lateTime    time.Duration // the sum for the late ones
 	quickest    time.Duration
+	standing    int  // late commits that were sent when their shard was known to be late
+	brisk       int  // commits that took at most half the target
 	afterCut    int  // late commits that were sent since the limit last shrank
 	filled      bool // an operation had to wait
+}
+
+// showsQueue reports whether the round was late. In a large cluster some machine on the way always stalls,
+// so while most commits are brisk, only a standing delay counts.
+func (r *round) showsQueue() bool {
+	counted := r.late
+	if 2*r.brisk > r.all {
+		counted = r.standing
+	}
+	return r.late >= lateCommits && counted*lateShare >= r.all
 }
 
 func newLimiter() limiter {
@@ -80,7 +94,12 @@ func newLimiter() limiter {
 }
 
 // fit sets the idle size by the share of nodes that hold shards.
-func (l *limiter) fit(view *cluster.View, now time.Duration) {
+func (l *limiter) fit(view *cluster.View, large bool, now time.Duration) {
+	if !large {
+		l.lateSince = nil
+	} else if len(l.lateSince) != len(view.Shards) {
+		l.lateSince = make([]time.Duration, len(view.Shards))
+	}
 	hosts, holders := 0, 0
 	for i := range view.Nodes {
 		if n := &view.Nodes[i]; n.Working() {
@@ -113,15 +132,22 @@ func (l *limiter) hasStalled(startedAt, now time.Duration) bool {
 }
 
 // answered notes the end of a commit, while so many operations wait for a place.
-func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
+func (l *limiter) answered(shard int, sentAt, now time.Duration, waiting int) {
 	took, r := now-sentAt, &l.round
 	l.heardAt, l.quickest = now, min(l.quickest, took)
 	if r.all == 0 || took < r.quickest {
 		r.quickest = took
 	}
 	r.all++
+	if took <= l.target/2 {
+		r.brisk++
+	}
+	late := took > max(l.target, l.leastLate)
+	if l.stands(shard, late, sentAt, now) {
+		r.standing++
+	}
 	switch {
-	case took > max(l.target, l.leastLate):
+	case late:
 		r.late, r.lateTime = r.late+1, r.lateTime+took
 		if sentAt >= l.cutAt {
 			r.afterCut++
@@ -135,6 +161,20 @@ func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 			l.size = min(l.size+promptGrowth, l.used+waiting+l.idle+l.proven, l.ceiling)
 		}
 	}
+}
+
+// stands reports whether a commit met a standing delay. A stall ends with its first answer, but a queue delays the next commit too.
+func (l *limiter) stands(shard int, late bool, sentAt, now time.Duration) bool {
+	if shard >= len(l.lateSince) {
+		return late
+	}
+	since := &l.lateSince[shard]
+	if !late {
+		*since = 0
+	} else if *since == 0 {
+		*since = now
+	}
+	return late && sentAt >= *since
 }
 
 // tick probes, and takes stock when a round is over. A commit may be later by what resting adds.
@@ -170,7 +210,7 @@ func (l *limiter) endRound(now time.Duration) {
 	inTime := r.all - r.late
 	l.proven = int(time.Duration(inTime) * overtakenAfter / max(now-r.began, overtakenAfter))
 	switch {
-	case r.late >= lateCommits && r.late*lateShare >= r.all:
+	case r.showsQueue():
 		mean := r.lateTime / time.Duration(r.late)
 		l.calmAt = now + max(crowdedFor, min(mean, answerAfter))
 		if r.afterCut >= lateCommits {

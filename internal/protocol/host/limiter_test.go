@@ -261,3 +261,26 @@ func TestJitterAmongDistantNodesCutsNoLimit(t *testing.T) {
 		}
 	}
 }
+
+// One commit in ten is late: always in the same shards, or never twice running in any.
+func TestALargeClustersLimitFallsOnlyForADelayThatStands(t *testing.T) {
+	const shards = 200
+	for _, c := range []struct{ large, stands, cut bool }{{true, true, true}, {true, false, false}, {false, false, true}} {
+		l, now := newLimiter(), time.Minute
+		l.fit(&cluster.View{Shards: make([]cluster.Shard, shards), Nodes: []cluster.Node{{ID: 1, Holds: true}}}, c.large, now)
+		for round := range 5 {
+			now += maxTarget
+			for shard := range shards {
+				took := minTarget
+				if c.stands && shard%10 == 0 || !c.stands && shard%10 == round {
+					took = maxTarget
+				}
+				l.answered(shard, now-took, now, 0)
+			}
+			l.tick(now, 0, 0, 0)
+		}
+		if (l.size < firstLimit) != c.cut {
+			t.Errorf("%+v: the limit is %d", c, l.size)
+		}
+	}
+}

@@ -127,3 +127,38 @@ func pauseANodeUnderLoad(t *testing.T, nodes int) {
 		t.Errorf("a key without a keeper on the paused node waited %v", longest)
 	}
 }
+
+// On crowded machines, every node stands still now and then. No queue stands anywhere, so a smaller limit would not help.
+func TestPassingStallsInALargeClusterLeaveAUsefulLimit(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	s := slowStage(t, 60, 20)
+	s.SyncTime = 50 * ms
+	for _, n := range s.Nodes {
+		var stall func()
+		stall = func() {
+			n.Pause(true)
+			s.After(s.Between(50*ms, 300*ms), func() {
+				n.Pause(false)
+				s.After(s.Between(0, 3*time.Second), stall)
+			})
+		}
+		s.After(s.Between(0, 3*time.Second), stall)
+	}
+	var longest time.Duration
+	sent, acked := 0, 0
+	for range 1500 {
+		for _, n := range s.Nodes[len(s.Nodes)-3:] {
+			for range 15 { // 1,500 events a second
+				sentAt := s.Now
+				sent++
+				s.Send(n, ev(fmt.Sprint(sent), "scanned", "s", 1), func(request.Result) { acked, longest = acked+1, max(longest, s.Now-sentAt) })
+			}
+		}
+		s.Run(10 * ms)
+	}
+	s.await(time.Minute, "all are acknowledged", func() bool { return acked == sent })
+	if t.Log("the longest wait is", longest); longest > 2500*ms {
+		t.Error("the hosts fell behind")
+	}
+}
