@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/replay"
 )
 
 // maxVerdictLine is room for the JSON of any verdict.
@@ -81,7 +82,11 @@ func appendIDsOfInput(ids []string, out *Output) ([]string, error) {
 		return nil, err
 	}
 	defer in.Close()
-	lines := bufio.NewScanner(in)
+	decoded, err := replay.Decode(in, "")
+	if err != nil {
+		return nil, err
+	}
+	lines := bufio.NewScanner(decoded)
 	lines.Buffer(nil, maxVerdictLine)
 	for number := 1; lines.Scan(); number++ {
 		var line struct{ ID, Cursor string }
