@@ -18,11 +18,15 @@ func (m *Monitor) Frontier() (events []event.ID) {
 	m.findNames()
 	newestFirst := slices.SortedStableFunc(slices.Values(h.sources), func(a, b source) int { return cmp.Compare(b.last, a.last) })
 	reached := make([]row, (len(h.facts)+bandSize-1)/bandSize)
+	hasStart := false // a start need not be a fact
 	for _, s := range newestFirst {
 		if s.ready == 0 || strings.HasPrefix(s.name, forebears) {
 			continue
 		}
 		needed := len(h.sources) <= fewSources || s.unsureFrom != 0 || h.steps[s.last].haze != 0 || h.blind
+		if !hasStart && !m.isUnstarted(place{h.find(s.name), s.ready}) {
+			hasStart, needed = true, true
+		}
 		for band := range reached {
 			id := h.rowAt(h.column(band, nil), s.last)
 			needed = needed || !reached[band].covers(&h.rows[id])

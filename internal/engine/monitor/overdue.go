@@ -21,7 +21,7 @@ const (
 const (
 	// maxTardy bounds the instances that a key remembers, and so the work for an answer. The oldest go first.
 	maxTardy = 256
-	// tardyFacts bounds the facts that the totals of until rules go through for one event, beyond those of the newest instance.
+	// tardyFacts bounds the facts that the totals of until rules go through for one event, beyond those of the newest instance that it counts for.
 	tardyFacts = 4096
 )
 
@@ -79,11 +79,8 @@ func (m *Monitor) seekTardy(role *rules.Role) {
 	var answered []int // facts
 	room := tardyFacts
 	try := func(f int) {
-		if room > 0 && m.answersLate(role, f) {
+		if room > 0 && m.answersLate(role, f, &room) {
 			answered = append(answered, f)
-		}
-		if rule.Kind == rules.Until {
-			room -= len(m.history.facts) - f
 		}
 	}
 	for i, t := range slices.Backward(m.tardy) {
@@ -119,8 +116,8 @@ func (m *Monitor) triggerFact(rule *rules.Rule, id event.ID) int {
 	return none
 }
 
-// answersLate reports whether the current event would satisfy a trigger's instance if time did not count.
-func (m *Monitor) answersLate(role *rules.Role, trigger int) bool {
+// answersLate reports whether the current event would satisfy a trigger's instance if time did not count. The facts that it totals come off room.
+func (m *Monitor) answersLate(role *rules.Role, trigger int, room *int) bool {
 	rule, s, facts := role.Rule, &m.search, len(m.history.facts)
 	m.pickFact(&s.trigger, rule.When, trigger)
 	if rule.Kind == rules.Expect {
@@ -129,9 +126,12 @@ func (m *Monitor) answersLate(role *rules.Role, trigger int) bool {
 		return (rule.AnyOrder || m.happenedBefore(trigger, facts)) && m.failedCheck(0) == nil
 	}
 	s.sure, s.totals = true, s.totals[:0]
+	if !m.countsFor(rule, none, rule.Assertion.TotalOf(role.Term), facts-1) {
+		return false
+	}
 	for _, total := range rule.Assertion.Totals {
 		var subtotal rules.Subtotal
-		m.addFollowers(rule, none, total, &subtotal, trigger+1)
+		*room -= m.addFollowers(rule, none, total, &subtotal, trigger+1)
 		s.totals = append(s.totals, total.Result(&subtotal))
 	}
 	return m.truthOf(rule.Assertion.Checks) == rules.True

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,6 +102,38 @@ func TestAKeyRemembersOnlyItsNewestOverdueInstances(t *testing.T) {
 	}
 }
 
+func TestLateAnswersReachEveryUntilInstanceThatAKeyRemembers(t *testing.T) {
+	for _, until := range []string{`count("b", attrs.n == t.n) >= 1`, `count("b") >= 3`} {
+		m, late := load(t, compile(t, "when: a as t; until: "+until+"; within: 1s"), nil), 0
+		m.RunIn(InCluster)
+		for i := range maxTardy {
+			m.Fold(new(newEvent("s", i+1, "a", fmt.Sprintf(`{"n":%d}`, i))), time.Second, timeout)
+		}
+		m.Expire(time.Minute)
+		for i := range maxTardy {
+			if i < 3 || strings.Contains(until, "t.n") {
+				m.Fold(new(newEvent("s", maxTardy+i+1, "b", fmt.Sprintf(`{"n":%d}`, i))), time.Minute, timeout)
+				late += len(m.TakeLate())
+			}
+		}
+		if late != maxTardy {
+			t.Errorf("%s: %d of %d are late", until, late, maxTardy)
+		}
+	}
+}
+
+func TestAFrontierOfManySourcesFollowsTheStart(t *testing.T) {
+	m := load(t, compileWith(t, "starts: [opened]", "when: a; forbid: b"), nil)
+	for i := range 2 * fewSources {
+		m.Fold(new(newEvent(fmt.Sprint("s", i), 1, "other", "")), 0, timeout)
+	}
+	m.Fold(new(newEvent("opener", 1, "opened", "")), 0, timeout)
+	m.Fold(new(newEvent("repair", 1, "a", "", m.Frontier()...)), 0, timeout)
+	if got := m.Verdicts(); len(got) != 1 || got[0].Outcome != verdict.Satisfied {
+		t.Errorf("the repair gets %q", outcomes(got))
+	}
+}
+
 // The invariant is that an event which follows the frontier is judged as one that follows every event, or else is inconclusive.
 func TestAnEventAfterTheFrontierHasTheWholePast(t *testing.T) {
 	t.Parallel()
@@ -111,6 +144,10 @@ func TestAnEventAfterTheFrontierHasTheWholePast(t *testing.T) {
 			g.cuts = CutSizes{Recent: 1 + g.IntN(12), Idle: g.IntN(3), Facts: 1000, Open: 1000}
 		}
 		text, history := document(g.rule(2), g.rule(2)), g.soManyFlows(1+g.IntN(5), g.oneOfInts(10, 40, 90), 0)
+		if seed%3 == 0 {
+			text = append(text, "starts: [opened]\n"...)
+			history = append(history, newEvent("opener", 1, "opened", ""))
+		}
 		set, err := rules.Parse(text)
 		if err != nil {
 			t.Fatal(err)

@@ -94,13 +94,14 @@ func (m *Monitor) reached(rule *rules.Rule, i, trigger int) bool {
 	return false
 }
 
-// addFollowers adds the facts from floor on that count for an instance, whose trigger is the search's.
-func (m *Monitor) addFollowers(rule *rules.Rule, i int, total *rules.Total, subtotal *rules.Subtotal, floor int) {
+// addFollowers adds the facts from floor on that count for an instance, whose trigger is the search's. It returns how many it has looked at.
+func (m *Monitor) addFollowers(rule *rules.Rule, i int, total *rules.Total, subtotal *rules.Subtotal, floor int) (looked int) {
 	for f := range m.candidatesFor(total, floor, len(m.history.facts)) {
-		if m.countsFor(rule, i, total, f) {
+		if looked++; m.countsFor(rule, i, total, f) {
 			m.addCounted(total, subtotal)
 		}
 	}
+	return looked
 }
 
 // candidatesFor yields the facts from floor on and below limit that may count for the search's trigger.
