@@ -7,7 +7,7 @@ No verdict could be marked as dealt with, so a list of bad verdicts only grew, a
 
 | invariant | test | planted bugs that were found |
 |---|---|---|
-| A verdict has the last resolution that was confirmed, or one whose call has failed. The rest of it never changes. | `TestRandomFaultsLoseNoResolutionAndSpoilNoRepair`, with storms, backups and restores | none tried; a script finds a resolve that ignores revisions |
+| A verdict has the last resolution that was confirmed, or one of a later call that has failed. The rest of it never changes. | `TestRandomFaultsLoseNoResolutionAndSpoilNoRepair`, with storms, backups and restores | none tried; a script finds a resolve that ignores revisions |
 | An event with a key's token follows all that any sender had of that key, unless one has been given up. | the same, and `TestAnEventAfterTheFrontierHasTheWholePast` | no wait for the roll call: 6 of 12 seeds |
 | An overdue instance is `late` if and only if a judge with no clock would satisfy it. A cut may leave it open. | `TestAnOverdueInstanceIsLateIfItWouldHaveBeenSatisfied` | an answer need not follow its trigger: the second seed |
 | After the retention, exactly the keys with an open verdict are left. | the first test, and every random run that outlives its retention | open verdicts expire: all 8 seeds that got that far |
@@ -29,7 +29,7 @@ These were weighed on paper.
 An id is a hash, and names no shard. So a call first reads the verdicts that are not satisfied, through an ordinary feed, until it has found all its ids. That also lets one unknown id refuse the whole call.
 Sending the ids to every shard instead would be 160 MB for 10,000 of them.
 
-A message may be repeated, and a late copy must not undo a later note. Times can't order two calls at different nodes, so a resolution has a revision, and a call that finds a higher one tries again.
+A message may be repeated, and a late copy must not undo a later note. Times can't order two calls at different nodes, so a resolution has a revision, and a call that finds a higher one tries again, [while its caller waits](bugs/abandoned-resolve-overwrites.md).
 `late` has revision 0, and thus never replaces what a person wrote. The same rule merges the resolutions of a disk that returns after a recovery.
 
 ## Late answers
@@ -48,8 +48,9 @@ A call during which a sender is given up fails, and says that the next will go o
 
 ## Alerts
 
-The forwarder asks every 10 s which verdicts are resolved, in the time that its firing alerts span. That needs no cursor, and makes up for any outage. An alert ends in the forwarder's file first, so no restart raises it again.
+The forwarder asks every 10 s which verdicts are resolved, in the time that its firing alerts span. That needs no cursor, and makes up for an outage that is shorter than the retention. An alert ends in the forwarder's file first, so no restart raises it again.
 Under `--retain 10s` a resolved verdict could expire between two such questions, so it is kept for 30 s at least.
+A forwarder that was down for 45 s left such an alert firing. Ending every alert whose verdict is gone would also end those that nobody has resolved, after a restore or a short `--retain-idle`, so that stays a limit.
 
 ## What went wrong
 
@@ -80,7 +81,7 @@ I left that, since larger calls would need a good part of a node's memory. None 
 ## Not done
 
 - A sweep reads each key that only an open verdict keeps. With 200,000 of them that took 12 to 22 µs a key over three nodes, once, on a busy machine. By default there is one sweep an hour.
-- To resolve a late answer, the home reads its key's verdicts back to the overdue one, in one go. On a key with thousands in between, that holds up the loop. It was not measured.
+- To resolve a late answer, the home reads its key's verdicts back to the overdue one, in one go. On a key with thousands in between, that holds up the loop. With 1,200 batches in between, on a busy machine, the slowest of 250 answers took 51 ms.
 - A disk that returns after a recovery brings back no key that is past `--retain`, even with an open verdict.
 - An answer that comes while doubt holds its `overdue` verdict back leaves that open.
 - Nothing records who resolved a verdict, since tokens have no names. The node logs the caller's address.

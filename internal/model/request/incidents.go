@@ -35,6 +35,20 @@ func ParseResolve(ids []string, as verdict.Resolution, entity, key string) (r Re
 	return r, as.Check()
 }
 
+// Located is where a verdict is stored, and the revision that its resolution had. Only that one or an earlier one may be replaced.
+type Located struct {
+	Shard    int
+	Index    uint64 // of its batch
+	ID       [16]byte
+	Revision uint64
+}
+
+// Resolved counts the verdicts that have a resolution for sure, and lists those that another call has given a different one meanwhile.
+type Resolved struct {
+	Stored    int
+	Overtaken []Located
+}
+
 // Unresolvable is the error for ids that no stored verdict has, or only a satisfied one.
 type Unresolvable struct{ IDs [][16]byte }
 

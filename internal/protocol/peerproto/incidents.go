@@ -12,51 +12,46 @@ const (
 	KindFrontier Kind = 23 // has a monitor's name, and its answer a Frontier
 )
 
-// Located is a verdict's id, and the log index of its batch.
-type Located struct {
-	Index uint64
-	ID    [16]byte
-}
-
-// Resolve replaces only resolutions up to the revision Seen. So a copy of it that comes late undoes no later one.
+// Resolve replaces each verdict's resolution only up to the revision that it names. So a copy of it that comes late undoes no later one.
 type Resolve struct {
 	As, Note string
-	Seen     uint64
-	Verdicts []Located
+	Verdicts []request.Located
+}
+
+func appendLocated(b []byte, v request.Located) []byte {
+	return append(codec.Uint(codec.Uint(codec.Uint(b, v.Shard), v.Index), v.Revision), v.ID[:]...)
+}
+
+func readLocated(r *codec.Reader) request.Located {
+	v := request.Located{Shard: r.Below(maxLength), Index: r.Uint(), Revision: r.Uint()}
+	copy(v.ID[:], r.Take(len(v.ID)))
+	return v
 }
 
 // Append encodes the message.
 func (m *Resolve) Append(b []byte) []byte {
-	return codec.AppendList(codec.Uint(codec.Bytes(codec.Bytes(b, m.As), m.Note), m.Seen), m.Verdicts, func(b []byte, v Located) []byte {
-		return append(codec.Uint(b, v.Index), v.ID[:]...)
-	})
+	return codec.AppendList(codec.Bytes(codec.Bytes(b, m.As), m.Note), m.Verdicts, appendLocated)
 }
 
 // Read decodes the fields, and aliases nothing.
 func (m *Resolve) Read(r *codec.Reader) {
-	m.As, m.Note, m.Seen = r.Text(), r.Text(), r.Uint()
-	m.Verdicts = codec.ReadList(r, func(r *codec.Reader) (v Located) {
-		v.Index = r.Uint()
-		copy(v.ID[:], r.Take(len(v.ID)))
-		return v
-	})
+	m.As, m.Note, m.Verdicts = r.Text(), r.Text(), codec.ReadList(r, readLocated)
 }
 
-// Resolved says how many of those verdicts are still stored, and their highest revision. With Again, some do not have the resolution for sure.
+// Resolved leaves out the verdicts that have expired. With Again, what it says is not yet as safe as a published verdict.
 type Resolved struct {
-	Stored   int
-	Revision uint64
-	Again    bool
+	request.Resolved
+	Again bool
 }
 
 // Append encodes the message.
 func (m *Resolved) Append(b []byte) []byte {
-	return codec.Bool(codec.Uint(codec.Uint(b, m.Stored), m.Revision), m.Again)
+	return codec.Bool(codec.AppendList(codec.Uint(b, m.Stored), m.Overtaken, appendLocated), m.Again)
 }
 
 // Read decodes the fields.
 func (m *Resolved) Read(r *codec.Reader) {
-	m.Stored, m.Revision, m.Again = r.Below(maxLength), r.Uint(), r.Bool()
+	m.Stored, m.Overtaken, m.Again = r.Below(maxLength), codec.ReadList(r, readLocated), r.Bool()
 }
 
 // Frontier has events of a key whose past has all the others, or else why there are none.

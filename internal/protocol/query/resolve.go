@@ -17,25 +17,21 @@ import (
 // An errand names up to batchesPerErrand, each of which every member reads and writes whole. A call has about verdictsAtOnce under way.
 const batchesPerErrand, verdictsAtOnce = 64, 2048
 
-// resolving is one call to resolve verdicts. An id names no shard, so it first finds them all in a feed, and changes nothing if one is not there.
-type resolving struct {
-	request.Resolve
-	calls *Calls
-	done  func(stored int, err error)
+// locating finds the verdicts that a call is to resolve. An id names no shard, so it reads a feed.
+type locating struct {
+	ids  [][16]byte
+	done func([]request.Located, error)
 
 	feed    *Feed
 	unfound map[[16]byte]bool
-	found   [][]peerproto.Located // by shard, less those that have had their errand
-
-	shard, underWay, stored int
-	err                     error
+	found   [][]request.Located // by shard
 }
 
-// Resolve gives a resolution to verdicts that are not satisfied, and returns how many they are. If the error is a *request.Unresolvable, none has got it.
+// Locate finds verdicts that are not satisfied, and lists them by shard. If one is not there, the error is a *request.Unresolvable.
 // It takes as long as it makes progress.
-func (c *Calls) Resolve(asked request.Resolve, done func(stored int, err error)) {
+func (c *Calls) Locate(asked request.Resolve, done func([]request.Located, error)) {
 	shards := len(c.env.View.Shards)
-	r := &resolving{Resolve: asked, calls: c, done: done, unfound: map[[16]byte]bool{}, found: make([][]peerproto.Located, shards)}
+	r := &locating{ids: asked.IDs, done: done, unfound: map[[16]byte]bool{}, found: make([][]request.Located, shards)}
 	for _, id := range asked.IDs {
 		r.unfound[id] = true
 	}
@@ -45,7 +41,7 @@ func (c *Calls) Resolve(asked request.Resolve, done func(stored int, err error))
 	}
 	c.Open("", wanted, func(from *Opening, err error) {
 		if err != nil {
-			done(0, err)
+			done(nil, err)
 			return
 		}
 		r.feed = c.Subscribe(from, r)
@@ -53,7 +49,7 @@ func (c *Calls) Resolve(asked request.Resolve, done func(stored int, err error))
 }
 
 // Offer implements Reader.
-func (r *resolving) Offer(shard int, _ Place, items []byte) bool {
+func (r *locating) Offer(shard int, _ Place, items []byte) bool {
 	for in := codec.NewReader(items); in.Len() > 0 && len(r.unfound) > 0; {
 		index, key, verdicts := peerproto.ReadItem(&in)
 		for v := range peerproto.Verdicts(key, verdicts) {
@@ -62,7 +58,7 @@ func (r *resolving) Offer(shard int, _ Place, items []byte) bool {
 			}
 			if id := v.BinaryID(); r.unfound[id] {
 				delete(r.unfound, id)
-				r.found[shard] = append(r.found[shard], peerproto.Located{Index: index, ID: id})
+				r.found[shard] = append(r.found[shard], request.Located{Shard: shard, Index: index, ID: id, Revision: v.Resolution.Unpack().Revision})
 			}
 		}
 	}
@@ -73,39 +69,53 @@ func (r *resolving) Offer(shard int, _ Place, items []byte) bool {
 }
 
 // Flush implements Reader.
-func (*resolving) Flush() {}
+func (*locating) Flush() {}
 
 // End implements Reader.
-func (r *resolving) End(err error) {
+func (r *locating) End(err error) {
 	switch {
 	case !errors.Is(err, io.EOF):
-		r.done(0, request.ErrUnavailable)
+		r.done(nil, request.ErrUnavailable)
 	case len(r.unfound) > 0:
-		r.done(0, &request.Unresolvable{IDs: slices.DeleteFunc(slices.Clone(r.IDs), func(id [16]byte) bool { return !r.unfound[id] })})
+		r.done(nil, &request.Unresolvable{IDs: slices.DeleteFunc(slices.Clone(r.ids), func(id [16]byte) bool { return !r.unfound[id] })})
 	default:
-		r.goOn()
+		r.done(slices.Concat(r.found...), nil)
 	}
+}
+
+// resolving writes a resolution to verdicts that have been located.
+type resolving struct {
+	calls    *Calls
+	as, note string
+	done     func(request.Resolved, error)
+
+	left     []request.Located // those that have yet to have their errand
+	underWay int
+	result   request.Resolved
+	err      error
+}
+
+// Resolve never replaces a resolution that was stored after its verdict was located. So a call that goes on after its caller has given up
+// undoes none that the caller has made since. Whether to go on with the overtaken verdicts is for someone who can see the caller.
+func (c *Calls) Resolve(asked request.Resolve, located []request.Located, done func(request.Resolved, error)) {
+	(&resolving{calls: c, as: asked.As, note: asked.Note, done: done, left: located}).goOn()
 }
 
 // goOn starts further errands, or ends the call after the last.
 func (r *resolving) goOn() {
-	for r.err == nil && r.underWay < verdictsAtOnce && r.shard < len(r.found) {
-		left := r.found[r.shard]
-		if n := errandsWorth(left); n == 0 {
-			r.shard++
-		} else {
-			r.found[r.shard], r.underWay = left[n:], r.underWay+n
-			r.send(r.shard, &peerproto.Resolve{As: r.As, Note: r.Note, Verdicts: left[:n]}, r.calls.env.Now+giveUpAfter, 0)
-		}
+	for r.err == nil && r.underWay < verdictsAtOnce && len(r.left) > 0 {
+		some := r.left[:errandsWorth(r.left)]
+		r.left, r.underWay = r.left[len(some):], r.underWay+len(some)
+		r.send(&peerproto.Resolve{As: r.as, Note: r.note, Verdicts: some}, r.calls.env.Now+giveUpAfter, 0)
 	}
 	if r.underWay == 0 {
-		r.done(r.stored, r.err)
+		r.done(r.result, r.err)
 	}
 }
 
-// errandsWorth returns how many of a shard's verdicts the next errand takes.
-func errandsWorth(left []peerproto.Located) (n int) {
-	for batches := 0; n < min(len(left), verdictsAtOnce); n++ {
+// errandsWorth returns how many verdicts the next errand takes. They are of one shard.
+func errandsWorth(left []request.Located) (n int) {
+	for batches := 0; n < min(len(left), verdictsAtOnce) && left[n].Shard == left[0].Shard; n++ {
 		if n == 0 || left[n].Index != left[n-1].Index {
 			if batches++; batches > batchesPerErrand {
 				break
@@ -115,24 +125,24 @@ func errandsWorth(left []peerproto.Located) (n int) {
 	return n
 }
 
-// send has an errand done, after a pause, and again until its verdicts have the resolution.
-func (r *resolving) send(shard int, m *peerproto.Resolve, giveUp, pause time.Duration) {
-	e := &errand{call: call{sendAt: r.calls.env.Now + pause, giveUp: giveUp}, shard: shard, kind: peerproto.KindResolve, body: m.Append(nil)}
+// send has an errand done, and again until its answer is safe. From the third try on, each waits first.
+func (r *resolving) send(m *peerproto.Resolve, giveUp time.Duration, tries int) {
+	e := &errand{call: call{giveUp: giveUp}, shard: m.Verdicts[0].Shard, kind: peerproto.KindResolve, body: m.Append(nil)}
+	if tries > 1 {
+		e.sendAt = r.calls.env.Now + resendAfter
+	}
 	e.done = func(in *codec.Reader) {
 		var answer peerproto.Resolved
 		if in == nil {
 			r.err = request.ErrUnavailable
 		} else if answer.Read(in); answer.Again {
-			if pause = 0; m.Seen > 0 {
-				pause = resendAfter
-			}
-			m.Seen = answer.Revision
-			r.send(shard, m, giveUp, pause)
+			r.send(m, giveUp, tries+1)
 			return
 		} else {
 			r.err = cmp.Or(r.err, in.Err())
 		}
-		r.stored, r.underWay = r.stored+answer.Stored, r.underWay-len(m.Verdicts)
+		r.result.Stored, r.result.Overtaken = r.result.Stored+answer.Stored, append(r.result.Overtaken, answer.Overtaken...)
+		r.underWay -= len(m.Verdicts)
 		r.goOn()
 	}
 	r.calls.startErrand(e)

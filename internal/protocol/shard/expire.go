@@ -58,7 +58,7 @@ func (h *home) expire(x *expiry, group *deletions) bool {
 	var judged []byte
 	bytes, more, expectsStrays := 0, false, h.expectsStrays()
 	for b := range h.replica.Chain(x.next) {
-		if h.outlastsRetention(&b) {
+		if h.outlastsRetention(&b, x.header.LastVerdict) {
 			return true
 		}
 		x.listed, x.next = codec.Uint(x.listed, b.Index), b.Previous

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -15,11 +16,11 @@ const leastResolved = 30 * time.Second
 
 // resolve answers once the verdicts' resolutions are as safe as a published verdict.
 func (h *home) resolve(a asker, m *peerproto.Resolve) {
-	wanted := h.dated(verdict.Resolution{As: m.As, Note: m.Note, Revision: m.Seen + 1})
-	packed := wanted.Pack()
+	wanted := h.dated(verdict.Resolution{As: m.As, Note: m.Note})
 	var list replica.Resolutions
 	for _, v := range m.Verdicts {
-		list = list.Add(v.Index, v.ID, packed)
+		wanted.Revision = v.Revision + 1
+		list = list.Add(v.Index, v.ID, wanted.Pack())
 	}
 	h.propose(&replica.Entry{Op: replica.Resolve, Data: list})
 	index := h.replica.End()
@@ -28,9 +29,12 @@ func (h *home) resolve(a asker, m *peerproto.Resolve) {
 		for index, byID := range list.ByBatch() {
 			b := h.replica.Batch(index)
 			for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-				if has := v.Resolution.Unpack(); v.Outcome != verdict.Satisfied && byID[v.BinaryID()] != "" {
-					answer.Stored, answer.Revision = answer.Stored+1, max(answer.Revision, has.Revision)
-					answer.Again = answer.Again || !has.Says(&wanted)
+				switch has, id := v.Resolution.Unpack(), v.BinaryID(); {
+				case v.Outcome == verdict.Satisfied || byID[id] == "":
+				case has.Says(&wanted):
+					answer.Stored++
+				default:
+					answer.Overtaken = append(answer.Overtaken, request.Located{Shard: h.Shard, Index: index, ID: id, Revision: has.Revision})
 				}
 			}
 		}
@@ -97,14 +101,16 @@ func (h *home) resolveInChain(newest uint64, byInstance map[verdict.Instance]ver
 }
 
 // outlastsRetention reports whether a batch has a verdict that is open, or whose resolution is within the retention.
-// That keeps it for as long as an idle key. A rule on trial keeps nothing.
-func (h *home) outlastsRetention(b *replica.Batch) bool {
-	timeouts, now := h.env.View.TimeoutsOfKey(b.Key), h.env.Now
-	if stamp, _ := peerproto.StampOf(b.Verdicts); now-stamp.At > timeouts.RetainIdle || h.env.OpenExpires != nil && *h.env.OpenExpires {
+// That keeps it for as long as an idle key. A rule on trial keeps nothing. Both times are longer for a reader that has yet to get
+// the newest batch that would go with it.
+func (h *home) outlastsRetention(b *replica.Batch, newest uint64) bool {
+	timeouts := h.env.View.TimeoutsOfKey(b.Key)
+	within := func(since, keep time.Duration) bool { return h.env.Now-since-keep <= h.heldFor(newest, keep) }
+	if stamp, _ := peerproto.StampOf(b.Verdicts); !within(stamp.At, timeouts.RetainIdle) || h.env.OpenExpires != nil && *h.env.OpenExpires {
 		return false
 	}
 	for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-		if v.Outcome != verdict.Satisfied && !v.Shadow && (v.Open() || now-v.Resolution.Unpack().At <= max(timeouts.Retain, leastResolved)) {
+		if v.Outcome != verdict.Satisfied && !v.Shadow && (v.Open() || within(v.Resolution.Unpack().At, max(timeouts.Retain, leastResolved))) {
 			return true
 		}
 	}

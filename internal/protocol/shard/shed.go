@@ -168,7 +168,7 @@ func (h *home) findOldBatches(x *shedding) {
 			return
 		}
 		x.noteShown(&b)
-		switch outlasts := h.outlastsRetention(&b); {
+		switch outlasts := h.outlastsRetention(&b, b.Index); {
 		case !h.isStale(x, &b), outlasts && h.env.View.Format < cluster.SixthFormat: // which can't close a gap in a chain
 			x.old = x.old[:0]
 		case outlasts:

@@ -57,8 +57,10 @@ type Backend interface {
 	// Summary counts the same verdicts by group. One by minute has buckets of so many minutes.
 	Summary(ctx context.Context, filter request.Filter, by request.Grouping, minutes int) (request.Summary, error)
 
-	// Resolve stores a resolution beside verdicts, and counts them. It takes as long as finding them does, and may return a *request.Unresolvable.
-	Resolve(ctx context.Context, asked request.Resolve) (int, error)
+	// Locate finds the verdicts that a call names. It takes as long as that does, and may return a *request.Unresolvable.
+	Locate(ctx context.Context, asked request.Resolve) ([]request.Located, error)
+	// Resolve stores the call's resolution beside those, unless they have got another since they were located.
+	Resolve(ctx context.Context, asked request.Resolve, located []request.Located) (request.Resolved, error)
 	// Frontier names events that follow all which anybody had of a key when it was called. It may return a request.NoToken.
 	Frontier(ctx context.Context, entity, key string) ([]event.ID, error)
 

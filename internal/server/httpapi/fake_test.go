@@ -52,7 +52,8 @@ type fake struct {
 	asked        int
 	recovered    bool
 	slow         time.Duration // Confirm takes this long, unless its context ends first
-	overtaken    int           // so many changes of the rules are yet to be
+	overtaken    int           // so many changes of the rules, or writes of resolutions, are yet to be
+	resolveStep  func(name string)
 	ordersEnded  bool
 	ordersBornAt uint64 // the version that some live orders have, or 0
 	leaks        bool   // a panic has left its room in the budget taken
@@ -202,11 +203,30 @@ func (f *fake) AddDropFilter(_ context.Context, r dropfilter.Report) error {
 	return nil
 }
 
-func (f *fake) Resolve(_ context.Context, asked request.Resolve) (int, error) {
+func (f *fake) Locate(_ context.Context, asked request.Resolve) ([]request.Located, error) {
 	if asked.IDs[0] == [16]byte{} {
-		return 0, &request.Unresolvable{IDs: asked.IDs}
+		return nil, &request.Unresolvable{IDs: asked.IDs}
 	}
-	return len(asked.IDs), nil
+	f.passStep("locate")
+	return make([]request.Located, len(asked.IDs)), nil
+}
+
+func (f *fake) Resolve(_ context.Context, _ request.Resolve, located []request.Located) (result request.Resolved, _ error) {
+	f.passStep("write")
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if result.Stored = len(located); f.overtaken > 0 {
+		f.overtaken, result = f.overtaken-1, request.Resolved{Stored: len(located) - 1, Overtaken: located[:1]}
+	}
+	return result, nil
+}
+
+func (f *fake) passStep(name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.resolveStep != nil {
+		f.resolveStep(name)
+	}
 }
 
 // Frontier fails with the cause that the key spells, if the entity is "none".

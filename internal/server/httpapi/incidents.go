@@ -20,6 +20,8 @@ const (
 
 var errUnfinalized = refusal(schema.PreconditionFailed, "this call needs the cluster's upgrade to be over: run `rove upgrade finalize`")
 
+var errContended = errors.New("other calls keep resolving the same verdicts")
+
 // checkIncidentCalls fails while a node of a release that has neither call may run.
 func (s *Server) checkIncidentCalls() error {
 	switch standing := s.backend.Standing(); {
@@ -46,10 +48,7 @@ func (s *Server) postResolve(c *change) (any, error) {
 	if err := s.checkIncidentCalls(); err != nil {
 		return nil, err
 	}
-	if err := c.awaited(); err != nil {
-		return nil, err
-	}
-	resolved, err := s.backend.Resolve(c.r.Context(), asked)
+	resolved, err := c.resolve(asked)
 	if _, unknown := errors.AsType[*request.Unresolvable](err); unknown {
 		return nil, refusal(schema.NotFound, "%v", err)
 	}
@@ -58,6 +57,22 @@ func (s *Server) postResolve(c *change) (any, error) {
 	}
 	s.log.Info("verdicts resolved", "count", resolved, "as", asked.As, "note", asked.Note, "from", c.r.RemoteAddr)
 	return schema.Resolved{Resolved: resolved}, nil
+}
+
+// resolve replaces only resolutions that were seen before the caller was last seen to wait. So it never undoes one that the caller made after giving up.
+func (c *change) resolve(asked request.Resolve) (stored int, err error) {
+	left, err := c.server.backend.Locate(c.r.Context(), asked)
+	for round := 0; err == nil && len(left) > 0; round++ {
+		if round == len(statusStart) {
+			return stored, errContended
+		}
+		var result request.Resolved
+		if err = c.awaited(); err == nil {
+			result, err = c.server.backend.Resolve(c.r.Context(), asked, left)
+		}
+		stored, left = stored+result.Stored, result.Overtaken
+	}
+	return stored, err
 }
 
 func (s *Server) getToken(r *http.Request) (any, error) {

@@ -1,10 +1,13 @@
 package httpapi
 
 import (
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/cluster"
@@ -42,6 +45,47 @@ func TestResolveNamesTheCauseOfEachRefusal(t *testing.T) {
 	h.contains(h.call(http.MethodPost, resolvePath, strings.ReplaceAll(good, "a1", "00"), 404), "nothing was resolved")
 	h.contains(h.get(searchPath+"?open=true&outcome=satisfied", 400), "no verdict is two of")
 	h.contains(h.get(verdictsPath+"?open=yes", 400), "open must be true or false")
+}
+
+func TestAnOvertakenResolveGoesOnOnlyWhileItsCallerWaits(t *testing.T) {
+	id := `"` + strings.Repeat("a1", 16) + `"`
+	body := `{"ids":[` + id + `,` + id + `],"as":"fixed"}`
+	h := start(t)
+	h.setFormat(cluster.SixthFormat)
+	h.locked(func() { h.overtaken = 3 })
+	h.contains(h.call(http.MethodPost, resolvePath, body, 200), `{"resolved":2}`)
+	h.locked(func() { h.overtaken = 100 })
+	h.contains(h.call(http.MethodPost, resolvePath, body, 503), errContended.Error())
+
+	for goneAt, want := range map[string]string{"locate": "locate", "write": "locate write"} {
+		log, steps := newWarnings(), []string{}
+		c := startExpressWith(t, Options{Log: slog.New(log)}, (*httptest.Server).Start, time.Minute)
+		c.setFormat(cluster.SixthFormat)
+		c.locked(func() {
+			c.overtaken, c.resolveStep = 1, func(name string) {
+				if steps = append(steps, name); name == goneAt {
+					_ = c.conn.Close()
+				}
+			}
+		})
+		c.write(rawCall("POST", resolvePath, body))
+		c.eventually("the call is given up", func() bool { return log.has("a change was not made, since its caller had gone") })
+		c.locked(func() {
+			if got := strings.Join(steps, " "); got != want {
+				t.Errorf("with a caller that goes at %s, the steps are: %s", goneAt, got)
+			}
+		})
+	}
+}
+
+func TestNothingIsResolvedBeforeTheUpgradeIsOver(t *testing.T) {
+	h := start(t)
+	for format, want := range map[uint64]int{cluster.SixthFormat - 1: 0, cluster.SixthFormat: 1} {
+		h.setFormat(format)
+		if found := decode[schema.Found](h, h.get(searchPath+"?resolved=true", 200)); len(found.Verdicts) != want {
+			t.Errorf("format %d has %d", format, len(found.Verdicts))
+		}
+	}
 }
 
 func TestATokenFollowsTheFrontier(t *testing.T) {

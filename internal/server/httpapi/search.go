@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 )
@@ -53,6 +54,8 @@ func (s *Server) asFinding(answer func(*http.Request, request.Filter) (any, erro
 		}
 		if standing := s.backend.Standing(); standing.View == nil {
 			return nil, notReady(standing)
+		} else if filter.Resolved && standing.View.Format < cluster.SixthFormat {
+			filter.Outcomes = 0 // nothing is resolved yet, and a home of the last release would ignore that part of the filter
 		}
 		defer s.finding.Add(-1)
 		if s.finding.Add(1) > maxFinding {

@@ -16,8 +16,11 @@ var unlinked = verdict.Verdict{
 	Finding: (&verdict.Finding{Cause: verdict.Unlinked, Step: "a -> b", From: "pay", To: "ship", Record: `{"cents":5}`}).Pack(),
 }
 
-// Search has two pages.
-func (*fake) Search(_ context.Context, _ request.Filter, after request.Rank, _ int) (request.Found, error) {
+// Search has two pages. Like a home of format 5, it takes no notice of Resolved.
+func (*fake) Search(_ context.Context, filter request.Filter, after request.Rank, _ int) (request.Found, error) {
+	if !filter.Outcomes.Has(unlinked.Outcome) {
+		return request.Found{}, nil
+	}
 	found, last := request.Found{Verdicts: []verdict.Verdict{unlinked}, Missing: 2}, request.Rank{Time: 5, Shard: 4, Index: 3, Place: 2}
 	if after != last {
 		found.Last = last

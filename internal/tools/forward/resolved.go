@@ -12,7 +12,7 @@ import (
 	"rove.example/rove/internal/tools/apiclient"
 )
 
-// EndResolved compares the firing alerts with the cluster, so it needs no cursor, and makes up for any outage.
+// EndResolved compares the firing alerts with the cluster, so it needs no cursor, and makes up for an outage while the verdicts are kept.
 // An alert ends in the file first, or a restart could raise it again.
 func (a *alertmanager) EndResolved(ctx context.Context, cluster *apiclient.Client) error {
 	resolutions, searchErr := resolutionsOf(ctx, cluster, a.firing.list())

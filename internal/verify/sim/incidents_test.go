@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -28,17 +29,17 @@ rules:
 // resolve asks a node once. The error is ErrUnavailable if that gives no answer.
 func (w *World) resolve(n *Node, asked request.Resolve, done func(error)) {
 	answered := false
-	answer := func(_ int, err error) {
+	answer := func(err error) {
 		if !answered {
 			answered = true
 			w.After(0, func() { done(err) })
 		}
 	}
-	w.After(3*clientTimeout, func() { answer(0, request.ErrUnavailable) })
-	n.Do(func(c *core.Core) { c.Calls().Resolve(asked, answer) })
+	w.After(3*clientTimeout, func() { answer(request.ErrUnavailable) })
+	n.Resolve(asked, func() bool { return !answered }, answer)
 }
 
-// operator resolves some verdicts again and again. Each must end with the last note that was confirmed, or with one whose call has failed.
+// operator resolves some verdicts again and again. Each must end with the last note that was confirmed, or with that of a later call which has failed.
 type operator struct {
 	verdicts  []verdict.Verdict
 	confirmed map[[16]byte]string
@@ -75,7 +76,7 @@ func (o *operator) act(w *World, until time.Duration) {
 		}
 		for _, id := range asked.IDs {
 			if err == nil {
-				o.confirmed[id] = asked.Note
+				o.confirmed[id], o.failed[id] = asked.Note, nil
 			} else if !misspelt {
 				o.failed[id] = append(o.failed[id], asked.Note)
 			}
@@ -266,6 +267,31 @@ func TestALateCopyOfAResolveUndoesNoLaterOne(t *testing.T) {
 	s.wantNotes("third", "third")
 }
 
+func TestAResolveThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
+	for _, later := range []string{"first", "third"} {
+		s := newStage(t, 3, 1)
+		s.ack(s.home, ev("k", "c", "s", 1))
+		s.resolveAll(s.backup, "first")
+		all, _ := s.ReadAll()
+		asked, waits := request.Resolve{As: "accepted", Note: "mistaken"}, true
+		for _, v := range all {
+			if v.Outcome != verdict.Satisfied {
+				asked.IDs = append(asked.IDs, v.BinaryID())
+			}
+		}
+		release := s.hold(func(from, _ *Node, frame []byte) bool {
+			return from == s.backup && carries(frame, peerproto.KindResolve)
+		})
+		s.backup.Resolve(asked, func() bool { return waits }, func(error) {})
+		s.Run(200 * ms)
+		waits = false
+		s.resolveAll(s.witness, later)
+		release()
+		s.Run(2 * time.Second)
+		s.wantNotes(later, later)
+	}
+}
+
 func TestAResolutionLastsForARetentionOfItsOwn(t *testing.T) {
 	s := newStage(t, 3, 1)
 	*s.OpenExpires = false
@@ -277,6 +303,29 @@ func TestAResolutionLastsForARetentionOfItsOwn(t *testing.T) {
 	s.wantNotes("seen", "seen")
 	s.JumpClocks(s.Retain / 2)
 	s.Run(s.Retain / 4)
+	s.wantNotes()
+}
+
+func TestAReaderThatIsBehindKeepsAResolvedVerdict(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	*s.OpenExpires = false
+	s.ack(s.home, ev("k", "c", "s", 1), ev("k", "end", "s", 2))
+	s.JumpClocks(s.Retain)
+	s.Run(s.Retain / 4)
+	s.resolveAll(s.backup, "seen")
+	slow := s.NewReader(verdict.AllOutcomes, false)
+	slow.Refusing = 1
+	slow.Connect(s.backup)
+	s.Run(time.Second)
+	s.wantNotes("seen", "seen")
+	s.Run(s.Retain * 3 / 2)
+	slow.Refusing = 0
+	s.await(time.Minute, "the listing ends", func() bool { return slow.Ended != nil })
+	if !errors.Is(slow.Ended, io.EOF) || len(slow.Verdicts) == 0 {
+		t.Errorf("after %d verdicts, the listing ends with: %v", len(slow.Verdicts), slow.Ended)
+	}
+	s.Run(s.Retain / 2)
 	s.wantNotes()
 }
 
