@@ -58,14 +58,17 @@ func checkedFirst(events []waiting) []waiting {
 const (
 	// unnoticedStandstill is about the longest for which a home can stand still and not be replaced.
 	unnoticedStandstill = time.Second
-	// timeCheck is how long a node that has woken takes to hear the time.
+	// timeCheck is how long a node that has woken takes to hear the time, if some voter does not answer its question.
 	timeCheck = limits.Heartbeat + 2*limits.Tick
 )
 
 // answerTypes spares most events a closer look. It is nil while any type may answer.
-type answerTypes struct{ names *[]string }
+type answerTypes struct {
+	names       *[]string
+	timeChecked time.Duration // as in Host
+}
 
-func (h *Host) answerTypes() answerTypes { return answerTypes{h.env.AnswerTypes()} }
+func (h *Host) answerTypes() answerTypes { return answerTypes{h.env.AnswerTypes(), h.timeChecked} }
 
 // stampedHere reports whether an event may be an answer, and is none of a delegation, whose home has checked it.
 func (a answerTypes) stampedHere(w *waiting) bool {
@@ -75,11 +78,12 @@ func (a answerTypes) stampedHere(w *waiting) bool {
 // awaitsTime reports whether a short standstill could have made an answer timely, and this node may not have heard of that yet.
 func (a answerTypes) awaitsTime(m *monitor.Monitor, w *waiting, now time.Duration) bool {
 	e, latest := w.event(), now+unnoticedStandstill
-	return a.stampedHere(w) && now < w.batch.since+timeCheck && m.MayAnswer(e) && (m.HidesStamp(e) || m.MayBeLate(latest) && m.MayTurnLate(latest)(e))
+	return a.stampedHere(w) && now < w.batch.since+timeCheck && w.batch.since >= a.timeChecked &&
+		m.MayAnswer(e) && (m.HidesStamp(e) || m.MayBeLate(latest) && m.MayTurnLate(latest)(e))
 }
 
-// putsOffForTime has such an answer wait, if this node is its home too, so that no other checks its stamp. It looks again
-// at each tick, since the answer's trigger may have come.
+// putsOffForTime has such an answer wait, if this node is its home too, so that no other checks its stamp. It asks for the
+// time, and looks again then and at each tick, since the answer's trigger may have come.
 func (h *Host) putsOffForTime(s *resident, m *monitor.Monitor) bool {
 	w := &s.events[0]
 	if !h.answerTypes().awaitsTime(m, w, h.env.Now) || !h.isHome(s) {
@@ -89,7 +93,18 @@ func (h *Host) putsOffForTime(s *resident, m *monitor.Monitor) bool {
 	h.beginAsking(s)
 	s.freePlace()
 	s.dropDelegations()
+	if h.env.CheckTime != nil {
+		h.env.CheckTime()
+	}
 	return true
+}
+
+// TimeChecked says that the stamps of the events that came before a time allow for any standstill.
+func (h *Host) TimeChecked(before time.Duration) {
+	h.timeChecked = before
+	for i := 0; i < len(h.residents.busy) && h.asking > 0; i++ {
+		h.endAsking(h.residents.busy[i].resident)
+	}
 }
 
 func (h *Host) isHome(s *resident) bool {

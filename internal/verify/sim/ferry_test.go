@@ -11,7 +11,6 @@ import (
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -164,14 +163,9 @@ func TestASickCarrierLeavesVerdictsPrompt(t *testing.T) {
 				}
 			}
 			f, frames := runTrial(t, trial)
-			if f.Latency(0.99) > limits.Beat+10*ms || frames > 2.5 || f.Late+f.Missed == 0 {
+			if f.Latency(0.99) > limits.Beat+10*ms || f.Latency(1) > limits.Beat+20*ms || frames > 2.5 || f.Late+f.Missed == 0 {
 				t.Error("a limit is missed, or the ferry met no fault")
 			}
-			var late error
-			if over := f.Latency(1) - (limits.Beat + 20*ms); over > 0 {
-				late = fmt.Errorf("the slowest verdict is %v late, within %d beat", over, 1+over/limits.Beat)
-			}
-			known.Bug(t, late, "within 1 beat")
 		})
 	}
 }
