@@ -67,6 +67,8 @@ class Filters {
   open = byID("filter-open", HTMLInputElement);
   times = ["filter-since", "filter-until"].map((id) => byID(id, HTMLInputElement));
   outcomes = [...part("filters").querySelectorAll("input")].filter((input) => !input.id);
+  /** The controls already show the change of the address that is about to be reported. */
+  amended = false;
 
   /** @param {() => void} changed */
   constructor(changed) {
@@ -99,7 +101,8 @@ class Filters {
       this.add(byID("filter-name", HTMLSelectElement).value, byID("filter-value", HTMLInputElement));
     };
     addEventListener("hashchange", () => {
-      this.show();
+      if (!this.amended) this.show(); // which would undo the keys that were typed since
+      this.amended = false;
       changed();
     });
     this.show();
@@ -107,7 +110,10 @@ class Filters {
 
   /** @param {Record<string, string | undefined>} changes */
   amend(changes) {
+    const before = location.hash;
     location.hash = filterLink(changes);
+    this.amended ||= location.hash !== before;
+    this.show();
   }
 
   /** @type {(name: string, input: HTMLInputElement) => void} */
