@@ -104,7 +104,7 @@ stage_nodejs() {
 stage_python() {
 	install_python "$tools/python-3.14" python=3.14
 	export ROVE_PYTHON=$tools/python-3.14/bin/python
-	go test -count=1 ./clients -run ThePythonClient
+	go test -count=1 -timeout 30m ./clients -run ThePythonClient
 	KIT_LANGUAGES=Go,Python,asyncio go test -count=1 -timeout 30m ./clients/kit
 }
 
