@@ -134,3 +134,10 @@ func (s *Set) noteSecondCopies() {
 	s.makesSecondCopies = slices.ContainsFunc(s.exports, func(x *export) bool { return s.env.View.Shards[x.route.Shard].OneCopy }) ||
 		slices.ContainsFunc(s.pulls.running, func(p *pull) bool { return p.placement.OneCopy })
 }
+
+// Repairs reports whether this node sends or takes a copy of a shard that has too few.
+func (s *Set) Repairs() bool {
+	short := func(shard int) bool { return !s.env.View.FullyCopied(&s.env.View.Shards[shard]) }
+	return slices.ContainsFunc(s.exports, func(x *export) bool { return short(x.route.Shard) }) ||
+		slices.ContainsFunc(s.pulls.running, func(p *pull) bool { return short(p.Shard) })
+}
