@@ -226,7 +226,7 @@ func (l *limiter) endRound(now time.Duration) {
 		fallthrough
 	default:
 		if r.filled && inTime > 0 {
-			l.size += max(1, l.size/8)
+			l.size += max(1, int(float64(l.size/8)*max(1, math.Sqrt(l.weight)))) // its rounds are as much longer
 		}
 	}
 	l.weight = l.lag.endRound()
