@@ -19,7 +19,7 @@ The first has 10 to 21 takeovers a second, about as on the machines, but sends o
 | a member is late, or a leader replaced | 24 nodes: p99, ms | takeovers | µs an event | 60 nodes: p99, ms | takeovers |
 |---|---|---|---|---|---|
 | as before | 119, 133, 125 | 39, 39, 24 | 171, 170, 168 | 152, 135 | 126, 63 |
-| by the median peer's peak, and not the least | 119, 139, 126 | 26, 43, 46 | 168, 168, 172 | | |
+| by the median peer's peak, and not the least ([patch](noisy-machines.patch)) | 119, 139, 126 | 26, 43, 46 | 168, 168, 172 | | |
 | with a takeover only after twice the peak | 145, 126, 174 | 13, 27, 36 | 166, 168, 169 | 149, 138 | 80, 21 |
 | with spares, and no takeover | 123, 251, 145 | 0 | 167, 167, 164 | 165, 146 | 0 |
 | only after a second | 156, 143, 144 | 0 | 168, 165, 164 | 181, 320 | 0 |
