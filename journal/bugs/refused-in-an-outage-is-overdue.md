@@ -25,3 +25,6 @@ That test failed in 3 of 40 random streams before, and in none of 80 since.
 With one of five flapping, 33% of the answers that were 2.5 s late passed, where 11% did. Kills and floods were no slower.
 
 **Open.** First arrivals are only in memory. A tester of deadlines restarted all three nodes while full disks refused 100 timely answers, and all were `overdue`, as with `4e200e32`. `TestARefusedAnswerCountsThoughAllNodesRestart` is expected to fail.
+
+That fix had a fault of its own. A tester of the cluster killed ten nodes by turns, one in four seconds, and some timeouts came 55 s late. A new process did not know that its last one had held a key, and took it again.
+It now takes no key that is older than itself (`TestAProcessInheritsNoKeyThatIsOlderThanItself`). The same run's worst timeout was then 10.9 s late, against 12 s before either change.
