@@ -33,6 +33,8 @@ A drainer that is a little late must not cost its events a second beat. The even
 - **Carriers kept step.** They only pass a hub's bundles on, so nobody told them that a sender waited, and each leg took a step. In the simulator the slowest verdict beside a dead carrier went from 18 ms to 48. A bundle that goes by express now hurries its receiver.
 - **A wave looks like a hub.** Sixteen frames in one iteration meant that a node was swamped. Frames that come in step no longer count.
 - **Four of five syncs were off the beat** in the first run. They were the reminders of idle shards, which [ticking what is due](ticking-what-is-due.md) then aligned.
+- **The stride made express frames miss their turns.** A verdict between two hubs took 16 ms in place of 13. A node with express traffic now rests only if commits are slow.
+- **A cut that spreads** delays some verdict by over a second in 4 of 15 seeds, in 3 with `--beat 0`, and in 1 before this work. The home can then be reached only through the control group's leader, which tries one third node at a time, ever more slowly. Probing a detour sooner, preferring the home's zone, and more thirds for the leader each changed nothing. Letting every host try the leader at once left 2 of 15, but would swamp it when a zone is lost. It stays open.
 
 ## The ferry stays
 
