@@ -78,7 +78,8 @@ One sender that waited raised the cost at 1,000/s from 92 µs to 106 with 5 post
 An idle node takes 21 millicores, which is 85 µs more at that rate, and is the next bottleneck. Of its 370 wake-ups a second, 100 are Go's monitor, and as many keep that from taking the loop's processor. Heartbeats take a quarter of its CPU. We found no way to the goal of 5 short of slower heartbeats.
 At 5,000/s, half of the CPU is the commit path on cold memory, and syncs, sockets and the scheduler take under a tenth each.
 
-**The slowest calm verdict took 180 to 210 ms in those runs,** and 64 posters that wait carried 33,000 events a second in place of 115,000. We first blamed the beat. The cause was a [check of the time](ages.md), which made an answer that overtook its trigger at its own home wait 140 ms for a heartbeat. The home now asks the voters, and goes on when all have answered. In single runs on a busy machine, the slowest verdict then took 69 ms, and the posters carried 98,000 against 131,000 before the beat.
+**The slowest calm verdict took 180 to 210 ms in those runs,** and 64 posters that wait carried 33,000 events a second in place of 115,000. We first blamed the beat. The cause was a [check of the time](ages.md), which made an answer that overtook its trigger at its own home wait 140 ms for a heartbeat. The home now asks the voters, and goes on when all have answered. On a busy machine, the slowest verdict of one run then took 69 ms, and the posters carried 155,000 and 213,000 against the release's 125,000 and 155,000.
+In the same quiet runs, a flood's bystanders had a p99 of 1.2 to 2.7 s against the release's 0.2, while their own generator ran 0.1 s late. After that fix, on the busy machine, they had 127 and 156 ms. We did not trace it.
 
 ## Senders that wait
 

@@ -31,7 +31,7 @@ These ran side by side on a busy machine, where two runs of one build differ by 
 |---|---|---|
 | A drainer in a node hears its ring's bell only while it sleeps. | Node.js rings with every record. At 500/s its nodes took 172 µs an event in place of 258, in one run each. | Kept. It replaced the pause between two looks at the bells. |
 | On the beat, a drainer looks again if it found any event. | Go at 25/s took 557 and 618, against 674 and 712. No gain showed at higher rates. | Kept. |
-| An event that follows a quiet beat [leaves at once](libraries-at-low-rates.patch). | Go at 25/s took 330 and 381. | Not kept yet. Each such event wakes its node between two beats, and that cost was not measured among many senders. |
+| An event that follows a quiet beat [leaves at once](libraries-at-low-rates.patch). | Go at 25/s took 330 and 381. | Not kept: [a timer of the kernel's](beat.md#drainers) gains about half as much at no cost to the node. Each such event wakes its node between two beats, and that cost was not measured among many senders. |
 | A node drains Go's ring too. | Not built. The nodes took 170 to 180 µs an event for Python's ring at 500/s, and 140 for Go's stream. | At 100/s and above it would mostly move the cost to the nodes. Go would also lose its early second node, which needs a timer for each batch. |
 
 **A wrong turn.** The Go program first read its input with a blocking call, which made the runtime take its processor back at each timer. That doubled its figures, and no server does it.

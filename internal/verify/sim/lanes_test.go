@@ -134,8 +134,10 @@ func costOfLanes(t *testing.T, lanes int, spread bool, gap time.Duration) (frame
 			frames, syncs = frames+sign*float64(n.Frames-n.ControlFrames), syncs+sign*float64(n.Syncs)
 		}
 	}
-	count(-1)
-	for i := range 4000 {
+	for i := range 6000 {
+		if i == 2000 { // a node knows only after a whole tick that it is busy
+			count(-1)
+		}
 		s.submit(s.Nodes[i%5], ev(fmt.Sprint("k", i), "a", "s", 1))
 		s.Run(gap)
 	}
