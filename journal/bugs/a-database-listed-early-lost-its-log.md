@@ -13,4 +13,4 @@ Each showed in two runs of two, and not if the type was listed before the first 
 
 **Fix.** The cluster takes the log whenever the stored connector says nothing to the rules.
 
-**Test.** `TestADatabaseThatIsListedForItsEntitiesGetsItsLogWithItsFirstType`.
+**Test.** `TestADatabaseThatIsListedWithNoTypeGetsItsLogWithItsFirstType`.

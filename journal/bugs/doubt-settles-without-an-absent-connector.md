@@ -23,8 +23,8 @@
 - A span connector is no store, since nothing keeps its spans while it is down.
 
 **The relay.** We had thought that only an explicit `settle` was exposed. But a library's doubt settles by default, and the edge that it lacks can come from a row in the outbox.
-A relay was in the view only for its unsealed types. It now also lists the entities of the rows that it has read, which makes no version of the rules.
-To have it hold all entities would be simpler, but one dead database would then leave every doubt in the cluster `unsure`. `rove.keys` has the whole list, but a relay may not read it.
+A relay was in the view only for its unsealed types. It now always lists its database, which makes no version of the rules.
+At first a database held only the entities of the rows that a relay had read, which [missed an entity's first row](doubt-settles-without-an-entitys-first-row.md). It now holds all.
 
 **Tests.** `TestRandomFaultsLeaveNoEventInAListedStore` has a store that fills while its sender is away, returns during a storm, and is removed.
 `TestDoubtTowardsATopicDoesNotSettleWhileItsConnectorStaysDown` and `TestDoubtDoesNotSettleWhileARelayStaysDown` run the real programs.

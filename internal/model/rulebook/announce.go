@@ -19,7 +19,7 @@ func without(kinds, others []Unnamed) []Unnamed {
 
 // Hearing returns a stored connector once one of its processes has announced itself, at a Unix time, for the first time or again.
 // Processes with different files may run side by side, so a type goes only when none has claimed it for a while.
-// A first announcement does end at once what the operator has taken back: all types, or the wildcard. With no list of Feeds, it ends those too.
+// A first announcement does end at once what the operator has taken back: all types, the wildcard, or the outbox.
 func (c Connector) Hearing(said Connector, again bool, now uint64) Connector {
 	if c.Says(Connector{}) || !again {
 		c.Name, c.Log, c.Ordered, c.Tracked = said.Name, said.Log, said.Ordered, said.Tracked
@@ -27,9 +27,7 @@ func (c Connector) Hearing(said Connector, again bool, now uint64) Connector {
 			return len(said.Unnamed) == 0 || u.Type == AnyType && !slices.Contains(said.Unnamed, u)
 		})
 	}
-	if c.Feeds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Feeds, said.Feeds)))); said.Feeds == nil && !again {
-		c.Feeds = nil
-	}
+	c.Outbox = said.Outbox || again && c.Outbox
 	c.Unnamed = slices.Concat(c.Unnamed, without(said.Unnamed, c.Unnamed))
 	unsaid := without(c.Unnamed, said.Unnamed)
 	switch c.Spare = without(c.Spare, without(c.Spare, unsaid)); {
@@ -46,7 +44,7 @@ func (c Connector) Hearing(said Connector, again bool, now uint64) Connector {
 
 // NotesLike reports whether two connectors are the same in what the rules do not depend on.
 func (c Connector) NotesLike(other Connector) bool {
-	return c.SpareSince == other.SpareSince && slices.Equal(c.Spare, other.Spare) && slices.Equal(c.Feeds, other.Feeds)
+	return c.SpareSince == other.SpareSince && slices.Equal(c.Spare, other.Spare) && c.Outbox == other.Outbox
 }
 
 // Covers reports whether c has all of another's types.

@@ -40,11 +40,25 @@ func TestARunningConnectorsTypesStayAndOthersGo(t *testing.T) {
 	}
 }
 
-func TestADatabaseThatIsListedForItsEntitiesGetsItsLogWithItsFirstType(t *testing.T) {
-	said := Connector{Name: "db.1", Feeds: []string{"order"}}
+func TestADatabaseThatIsListedWithNoTypeGetsItsLogWithItsFirstType(t *testing.T) {
+	said := Connector{Name: "db.1", Outbox: true}
 	stored := Connector{}.Hearing(said, false, 1)
 	said.Unnamed, said.Log, said.Ordered = []Unnamed{{"invoice", "paid"}}, "db.1/", true
 	if stored = stored.Hearing(said, true, 2); !stored.Orders("db.1/7") || !stored.MayHold("invoice") || !stored.MayHold("order") {
 		t.Errorf("the cluster has %+v after it heard %+v", stored, said)
+	}
+}
+
+func TestADatabaseMayHoldAnyEntityUntilItIsRemoved(t *testing.T) {
+	stored := Connector{}.Hearing(Connector{Name: "db.1", Outbox: true}, false, 1)
+	if !stored.Outbox || !stored.MayHold("order") || stored.MayLog("order") {
+		t.Errorf("a database is listed as %+v", stored)
+	}
+	if stored = stored.Hearing(Connector{Name: "db.1"}, false, 2); stored.Outbox {
+		t.Errorf("a removal leaves %+v", stored)
+	}
+	topic := Connector{Name: "db.changes@orders", Log: "orders.0123abcd/", Unnamed: []Unnamed{{"order", "paid"}}}
+	if topic.MayHold("invoice") {
+		t.Error("a topic is taken for a database")
 	}
 }

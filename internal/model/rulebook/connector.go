@@ -23,8 +23,8 @@ type Connector struct {
 	RemadeAt uint64 `json:"remade_at,omitempty" proto:"5"`
 	// Tracked says that the cluster has kept its cursors from its first start on.
 	Tracked bool `json:"tracked,omitempty" proto:"166"`
-	// Feeds lists the entities of which a database has had events, whatever their types. The rules do not depend on it.
-	Feeds []string `json:"feeds,omitzero" proto:"610"`
+	// Outbox keeps a database listed even if it has no Unnamed. The rules do not depend on it.
+	Outbox bool `json:"outbox,omitempty" proto:"610"`
 	// Spare lists those of Unnamed that no process has claimed since a Unix time.
 	Spare      []Unnamed `json:"-" proto:"167"`
 	SpareSince uint64    `json:"-" proto:"168"`
@@ -55,9 +55,12 @@ func (c Connector) MayLog(entity string) bool {
 	return c.Log != "" && (len(c.Unnamed) == 0 || slices.ContainsFunc(c.Unnamed, func(u Unnamed) bool { return u.Entity == entity }))
 }
 
-// MayHold is MayLog for events of any kind.
-func (c Connector) MayHold(entity string) bool {
-	return c.MayLog(entity) || slices.Contains(c.Feeds, entity)
+// MayHold is MayLog for events of any kind. A database's next row may be of any entity.
+func (c Connector) MayHold(entity string) bool { return c.isDatabase() || c.MayLog(entity) }
+
+// isDatabase is false for a Kafka source, whose name may begin alike.
+func (c Connector) isDatabase() bool {
+	return strings.HasPrefix(c.Name, "db.") && !strings.Contains(c.Name, "@")
 }
 
 // Store is the name under which a database's relays or a topic's connectors answer the roll call, and "" for any other.
@@ -65,7 +68,7 @@ func (c Connector) Store() string {
 	if i := strings.LastIndexByte(c.Name, '@'); i >= 0 && c.Log != "" {
 		return KafkaStore(c.Name[:i])
 	}
-	if strings.HasPrefix(c.Name, "db.") {
+	if c.isDatabase() {
 		return "?" + c.Name + "/"
 	}
 	return ""
@@ -105,9 +108,6 @@ func ConnectedBy(source string) (topic string, ok bool) {
 func (c Connector) Size() int {
 	const overhead = 8
 	size := len(c.Name) + len(c.Log) + overhead
-	for _, entity := range c.Feeds {
-		size += len(entity) + overhead
-	}
 	for _, u := range c.Unnamed {
 		size += len(u.Entity) + len(u.Type) + overhead
 	}

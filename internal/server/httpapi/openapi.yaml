@@ -820,7 +820,7 @@ components:
         ordered: {type: boolean, description: "The events of that log do name each other."}
         remade_at: {type: integer, format: int64, description: "The Unix time at which `log` last changed. The node sets it."}
         tracked: {type: boolean, description: "It has stored its cursors in the cluster from its first start on."}
-        feeds: {type: array, items: {type: string}, description: "The entities of which a database has had events. Their doubt settles only while its relay runs."}
+        outbox: {type: boolean, description: "It is a database, and stays listed even with no `unnamed`. Doubt settles only while its relay runs."}
         again: {type: boolean, description: "The process has announced this before, so it takes nothing back."}
     ConnectorCursor:
       type: object

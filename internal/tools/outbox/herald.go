@@ -2,8 +2,6 @@ package outbox
 
 import (
 	"context"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/event"
@@ -12,12 +10,9 @@ import (
 	"rove.example/rove/internal/tools/apiclient"
 )
 
-// These keep rows with made-up entities from filling the view.
-const maxFeeds, maxFeedBytes = 256, 128
-
 // herald is the loop that tells the cluster the types in rove.unsealed, as a connector tells its own.
 // A rule that seeks one of those then doubts the past of any event that is not the database's.
-// It also names the entities of all rows, whose doubt then waits for the database.
+// It lists the database even if that has no such type, since all doubt must wait for its rows.
 type herald struct {
 	worker
 	api  *apiclient.Client
@@ -25,8 +20,6 @@ type herald struct {
 	// recorded has the types that the events' loop has lately found in the table, or put there.
 	recorded   map[rulebook.Unnamed]bool
 	recordedAt time.Time
-	// feeds is sorted. Only the events' loop replaces it.
-	feeds atomic.Pointer[[]string]
 }
 
 func newHerald(config Config) (*herald, error) {
@@ -35,9 +28,7 @@ func newHerald(config Config) (*herald, error) {
 		return nil, err
 	}
 	api, err := apiclient.New(config.Cluster)
-	h := &herald{worker: w, api: api, news: make(chan struct{}, 1)}
-	h.feeds.Store(&[]string{})
-	return h, err
+	return &herald{worker: w, api: api, news: make(chan struct{}, 1)}, err
 }
 
 // record adds the types of unsealed rows to the table, before those can be deleted. The events' loop calls it with its own connection.
@@ -48,7 +39,6 @@ func (h *herald) record(ctx context.Context, t *table, rows []row) error {
 	var parser event.Parser
 	var entities, types []string
 	for i := range rows {
-		h.noteEntity(rows[i].Entity)
 		var e event.Event
 		if !rows[i].isUnsealed() || parser.Parse(rows[i].Line, &e) != nil {
 			continue
@@ -67,23 +57,11 @@ func (h *herald) record(ctx context.Context, t *table, rows []row) error {
 		clear(h.recorded)
 		return err
 	}
-	h.wake()
-	return nil
-}
-
-func (h *herald) noteEntity(entity string) {
-	feeds := *h.feeds.Load()
-	if i, known := slices.BinarySearch(feeds, entity); !known && len(feeds) < maxFeeds && len(entity) <= maxFeedBytes {
-		h.feeds.Store(new(slices.Insert(slices.Clone(feeds), i, entity)))
-		h.wake()
-	}
-}
-
-func (h *herald) wake() {
 	select {
 	case h.news <- struct{}{}:
 	default:
 	}
+	return nil
 }
 
 // serve runs until ctx ends. It repeats itself, since a cluster may be made anew.
@@ -91,14 +69,13 @@ func (h *herald) serve(ctx context.Context) {
 	defer h.table.close(ctx)
 	tick := time.NewTicker(rulebook.AnnounceInterval)
 	defer tick.Stop()
-	for silent := false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		c, err := h.table.asConnector(ctx)
-		if c.Feeds = *h.feeds.Load(); err == nil && (len(c.Unnamed)+len(c.Feeds) > 0 || !silent) {
+		if err == nil {
 			_, err = h.api.Announce(ctx, schema.Announcement{Connector: c, Again: len(c.Unnamed) > 0})
-			silent = len(c.Unnamed)+len(c.Feeds) == 0 && err == nil
 		}
 		if err != nil && ctx.Err() == nil {
-			h.warn("the cluster may not know which events have no flow", "cause", err)
+			h.warn("the cluster may not know of the database, or which events have no flow", "cause", err)
 		}
 		select {
 		case <-h.news:
@@ -114,7 +91,7 @@ func (t *table) asConnector(ctx context.Context) (c rulebook.Connector, err erro
 	if err := t.run(ctx, into(&log, `SELECT rove.log()`), into(&c.Unnamed, `SELECT DISTINCT entity, type FROM rove.relay_unsealed ORDER BY 1, 2`)); err != nil {
 		return c, err
 	}
-	if c.Name = log[0].Prefix[:len(log[0].Prefix)-1]; len(c.Unnamed) > 0 {
+	if c.Name, c.Outbox = log[0].Prefix[:len(log[0].Prefix)-1], true; len(c.Unnamed) > 0 {
 		c.Log, c.Ordered = log[0].Prefix, true
 	}
 	return c, nil

@@ -22,7 +22,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/audit/fault"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 )
 
@@ -285,6 +284,7 @@ func TestDoubtWaitsForARelayThatLags(t *testing.T) {
 	b.want(quickly, "late", map[string]int{"no-overdraft satisfied settled": 1, "not-frozen unordered": 2})
 }
 
+// No relay has read a row of either entity before the outage.
 func TestDoubtDoesNotSettleWhileARelayStaysDown(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t, "")
@@ -295,12 +295,11 @@ func TestDoubtDoesNotSettleWhileARelayStaysDown(t *testing.T) {
 		b.must(err)
 		b.must(errors.Join(tx.Emit(ctx, entity, key, "frozen"), tx.Commit()))
 	}
-	freeze(quickly, "first")
 	b.eventually("the database is listed", func() bool {
 		response, err := http.Get(b.Nodes[0].URL + "/v1/connectors") //nolint:noctx // the nodes end with the test
 		b.must(err)
 		listed, err := io.ReadAll(response.Body)
-		return errors.Join(err, response.Body.Close()) == nil && bytes.Contains(listed, []byte(quickly))
+		return errors.Join(err, response.Body.Close()) == nil && bytes.Contains(listed, []byte(`"outbox"`))
 	})
 	b.must(relay.Kill())
 	b.eventually("the relay is given up", func() bool {
@@ -311,15 +310,7 @@ func TestDoubtDoesNotSettleWhileARelayStaysDown(t *testing.T) {
 	b.debitAfter502(service, quickly, "late")
 	b.debitAfter502(service, byDefault, "late")
 	b.want(quickly, "late", map[string]int{"no-overdraft unsure": 1, "not-frozen unsure": 1})
-	t.Run("an entity's first row", func(t *testing.T) {
-		var all []verdict.Verdict
-		b.eventually("the debit is judged", func() bool { all = b.monitor(byDefault, "late").Verdicts; return len(all) >= 2 })
-		var broken error
-		if slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Rule == "not-frozen" && v.Settled }) {
-			broken = errors.New("the doubt has settled while the outbox has an earlier event")
-		}
-		known.Bug(t, broken, "has settled")
-	})
+	b.want(byDefault, "late", map[string]int{"no-overdraft unsure": 1, "not-frozen unsure": 1})
 	db.Relay(b.URLs()...)
 	b.eventually("the relay has caught up", func() bool { return db.Count("rove.outbox") == 0 })
 	b.debitAfter502(service, quickly, "later")

@@ -143,7 +143,7 @@ func (w *World) announce(connector rulebook.Connector) bool {
 func TestRandomFaultsLeaveNoEventInAListedStore(t *testing.T) {
 	eachSeed(t, max(1, *seeds/30), func(seed uint64) error {
 		w := New(Options{Seed: seed, Nodes: 3 + int(seed%3), Shards: 4, Timeouts: Timeouts, Log: seedLog()})
-		database := rulebook.Connector{Name: "db.0123abcd", Feeds: []string{Entity}}
+		database := rulebook.Connector{Name: "db.0123abcd", Outbox: true}
 		if err := w.Found(raceRules); err != nil || !w.announce(database) {
 			return errors.Join(err, errors.New("the database is not listed"))
 		}
