@@ -30,7 +30,7 @@ It passed a random test of 2,000 steps. A tester of the clients and connectors t
 
 Both are worse than the old bug.
 
-**The fix** has no callback. A block in an asynchronous generator keeps weak references to that and to the generators that read it, and each use of the flow looks at them.
+**The fix for the reader** needs no callback. A block in an asynchronous generator keeps weak references to that and to the generators that read it, and each use of the flow looks at them.
 
 | what a use finds, in the task that entered the block and outside the generator's code | its flow |
 |---|---|
@@ -39,9 +39,38 @@ Both are worse than the old bug.
 | Only a reader is gone, and a caller has the generator in a variable. | The block's. |
 | Only a reader is gone. | An unsure one, until the cleanup has shown which it was. |
 
-Any other task keeps the block's flow, since it may be the cleanup or have begun in the loop.
-So a task that the reader starts after its `break`, and before it next calls the library, still follows the generator. It has the same context as one that began a line earlier, and its edge is true of the run.
-But a race can pass there, so that stays open (`test_a_task_that_starts_after_a_generator_is_abandoned_has_no_flow`).
+That left every other task the block's flow. So one that the reader started after its `break` still followed the generator, and a race passed.
+
+**The fix for other tasks** is in `_heirs.py`. A context that is copied after the `break` equals one from a line earlier, so only the time of the copy tells them apart.
+A weak reference's callback lists the tasks that have the block when a generator is freed, and sets no context variable. The same happens if the block ends in another task.
+Two turns of the loop later, asyncio has made the cleanup's task and has yet to run it. The loop then marks that task's context and those of the listed ones, so what they start has the mark too.
+
+| work outside the reader's task, once the generator is abandoned | its flow |
+|---|---|
+| The generator's own code, a listed task, or a marked context. | The block's. |
+| Any other, such as a later task or a thread that was already running. | An unsure one, with only the past from before the block. The block's flow becomes unsure too, since it may wait for that work. |
+
+A late or missing mark costs only doubt. Unlike in the second fix, such work has a flow, so a block inside it is unsure as well.
+Making all other tasks unsure would need no list, but would take their past from those that the generator started.
+
+The first draft still passed races (`test_a_task_after_two_abandoned_generators_follows_neither`), and needed three changes:
+
+- Entering a block dropped the ended one from the context, and leaving it brought the old flow back as sure. Entering now looks first.
+- With two abandoned blocks, the unsure flow had the outer one's past. It now starts outside both.
+- A coroutine between two generators hid the outer one. All those on the stack are now watched.
+
+**Cost.** Each abandoned generator with an open block costs two scans of the loop's tasks. One that is exhausted, or closed by its reader, costs none.
+These are milliseconds for each `break` and its cleanup, from one run of 50 on a busy machine.
+
+| idle tasks | before | Python 3.11 | Python 3.14 |
+|---|---|---|---|
+| 0 | 0.05 | 0.13 | 0.08 |
+| 1,000 | 0.05 | 3.1 | 1.2 |
+| 10,000 | 0.05 | 23 | 14 |
+
+Neither version crashed while the cyclic collector freed 8,000 such generators, at thresholds from 1 to 700. Only asyncio's own loop was tried.
+A generator that a variable or a cycle still holds is not yet abandoned, so its reader and that one's new tasks have its flow, as with a plain generator.
 
 **Tests.** `test_an_abandoned_generator_leaves_its_task_no_flow`, `test_a_message_after_an_abandoned_generators_cleanup_does_not_follow_it`, `test_an_abandoned_generator_cleans_up_in_its_own_flow`, `test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended` and `test_work_that_began_under_an_abandoned_generator_keeps_its_flow`.
+Other tasks have `test_a_task_that_starts_after_a_generator_is_abandoned_has_no_flow` and its opposite, `test_a_task_that_a_running_generator_starts_keeps_its_flow`.
 The second fix fails `test_collecting_a_generator_sets_no_context_variable`, `test_a_task_that_an_abandoned_generator_starts_has_its_past` and `test_a_loop_keeps_its_generators_past_after_it_leaves_a_wrapper`.

@@ -6,6 +6,7 @@ import contextvars
 import datetime
 import decimal
 import gc
+import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -367,3 +368,133 @@ def test_a_loop_keeps_its_generators_past_after_it_leaves_a_wrapper(bank, depot,
     token = pay(bank, key)
     asyncio.run(consume())
     assert outcome(key) == "satisfied"
+
+
+@pytest.mark.parametrize("nested", [False, True])
+@pytest.mark.parametrize("late", [False, True])
+@pytest.mark.parametrize("way", ["task", "thread", "block"])
+def test_a_task_that_starts_after_a_generator_is_abandoned_has_no_flow(bank, depot, key, nested, late, way):
+    async def pages():
+        with depot.flow(token):
+            yield
+
+    async def work():
+        with depot.flow() if way == "block" else contextlib.nullcontext():
+            depot.emit("parcel", key, "released")
+
+    async def consume():
+        async for _ in (page async for page in pages()) if nested else pages():
+            break
+        if late:
+            await asyncio.sleep(0.01)
+        if way == "thread":
+            await asyncio.to_thread(depot.emit, "parcel", key, "released")
+        else:
+            await asyncio.create_task(work())
+
+    token = pay(bank, key)
+    asyncio.run(consume())
+    assert outcome(key) == "inconclusive"
+
+
+@pytest.mark.parametrize("nested", [False, True])
+@pytest.mark.parametrize("abandons", [False, True])
+def test_a_task_that_a_running_generator_starts_keeps_its_flow(bank, depot, key, nested, abandons):
+    async def work():
+        depot.emit("parcel", key + "at-once", "released")
+        await asyncio.sleep(0.01)
+        await asyncio.to_thread(depot.emit, "parcel", key + "thread", "released")
+        depot.emit("parcel", key + "unpaid", "released")
+
+    async def pages():
+        with depot.flow(token):
+            yield asyncio.create_task(work())
+
+    async def consume():
+        async for page in (page async for page in pages()) if nested else pages():
+            task = page
+            if abandons:
+                break
+        await task
+
+    token = pay(bank, key + "at-once", key + "thread")
+    asyncio.run(consume())
+    assert [outcome(key + end) for end in ("at-once", "thread", "unpaid")] == ["satisfied", "satisfied", "violated"]
+
+
+def test_a_task_after_an_abandoned_generator_keeps_the_past_outside_it(bank, depot, key):
+    async def pages():
+        with depot.flow(inner):
+            yield
+
+    async def work():
+        depot.emit_all([("parcel", key + "outer"), ("parcel", key + "inner")], "released")
+
+    async def consume():
+        with depot.flow(outer):
+            async for _ in pages():
+                break
+            await asyncio.create_task(work())
+
+    outer, inner = pay(bank, key + "outer"), pay(bank, key + "inner")
+    asyncio.run(consume())
+    assert [outcome(key + "outer"), outcome(key + "inner")] == ["satisfied", "inconclusive"]
+
+
+def test_a_cleanup_is_unsure_of_what_a_thread_of_unknown_origin_has_heard(bank, depot, key):
+    def hear():
+        abandoned.wait()
+        depot.absorb(token)
+
+    async def pages(closed):
+        with depot.flow(""):
+            thread = asyncio.get_running_loop().run_in_executor(None, contextvars.copy_context().run, hear)
+            try:
+                yield
+            finally:
+                abandoned.set()
+                await thread
+                depot.emit("parcel", key, "released")
+                closed.set()
+
+    async def consume():
+        closed = asyncio.Event()
+        async for _ in pages(closed):
+            break
+        await closed.wait()
+
+    token, abandoned = pay(bank, key), threading.Event()
+    asyncio.run(consume())
+    assert outcome(key) == "inconclusive"
+
+
+@pytest.mark.parametrize("late", [False, True])
+@pytest.mark.parametrize("holder", ["outer", "inner"])
+def test_a_task_after_two_abandoned_generators_follows_neither(bank, depot, key, late, holder):
+    async def pages():
+        with depot.flow(token if holder == "inner" else ""):
+            yield
+
+    async def fetch(source):
+        await anext(source)
+
+    async def lines():
+        with depot.flow(token) if holder == "outer" else contextlib.nullcontext():
+            yield await fetch(source := pages())
+            await source.aclose()
+
+    async def work():
+        with depot.flow():
+            depot.emit("parcel", key + "in", "released")
+        depot.emit("parcel", key + "after", "released")
+
+    async def consume():
+        async for _ in lines():
+            break
+        if late:
+            await asyncio.sleep(0.01)
+        await asyncio.create_task(work())
+
+    token = pay(bank, key + "in", key + "after")
+    asyncio.run(consume())
+    assert [outcome(key + "in"), outcome(key + "after")] == ["inconclusive", "inconclusive"]

@@ -1,33 +1,10 @@
 """Bugs that docs/known-issues.md lists. Each test is expected to fail."""
 
-import asyncio
-
 import pytest
 
 import test_signals
-from support import known_bug, outcome
+from support import known_bug
 from test_pools import run as run
-
-
-@known_bug("'satisfied' == ")
-def test_a_task_that_starts_after_a_generator_is_abandoned_has_no_flow(bank, depot, key):
-    async def pages():
-        with depot.flow(token):
-            yield
-
-    async def release():
-        depot.emit("parcel", key, "released")
-
-    async def consume():
-        async for _ in pages():
-            break
-        await asyncio.create_task(release())
-
-    with bank.flow():
-        bank.emit("parcel", key, "paid")
-        token = bank.export()
-    asyncio.run(consume())
-    assert outcome(key) == "inconclusive"
 
 
 @known_bug("'inconclusive'")
