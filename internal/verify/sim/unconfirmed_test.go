@@ -157,6 +157,7 @@ func TestAnUndecidedPassIsNotHandedOver(t *testing.T) {
 			s.recoverAt(s.AnyReady())
 			if !spareSurvives {
 				s.home.Start()
+				s.rejoin(nil) // the lost machines may have been most voters
 			}
 			s.Run(30 * time.Second)
 			if got := s.outcomesOf("k", "r"); slices.Contains(got, verdict.Satisfied) {
