@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // The witness gives a state up. Before it leads, the old home returns with a later commit of that monitor, which only it has.
@@ -25,17 +27,23 @@ func TestAnElectionOutdatesTheHeadersThatARepairHasListed(t *testing.T) {
 	hasGivenUp := func() bool {
 		return s.witness.Core.View().Shards[0].Member(s.witness.Core.Control().Self()).Has == cluster.States
 	}
-	promised := false
+	// The others' promises suffice, and would overtake the old home's. So they pass only once it has arrived for their ballot.
+	arrivedBy := map[replication.Ballot]time.Duration{}
 	s.Net.Dropped = func(from, to *Node, message []byte) bool {
 		if to != s.witness || kindOf(message) != kindPromise || !hasGivenUp() {
 			return false
 		}
-		promised = promised || from == s.home
-		return !promised
+		r := codec.NewReader(message[1:])
+		ballot := replication.ReadHead(&r).Ballot
+		at, promised := arrivedBy[ballot]
+		if from == s.home && !promised {
+			arrivedBy[ballot] = s.Now + 10*ms
+		}
+		return from != s.home && (!promised || s.Now < at)
 	}
 	s.await(time.Minute, "the witness has given the state up", hasGivenUp)
 	s.home.Start()
-	s.await(time.Minute, "the old home has promised", func() bool { return promised })
+	s.await(time.Minute, "the old home has promised", func() bool { return len(arrivedBy) > 0 })
 	s.Run(10 * time.Second)
 	s.wantVerdicts("k in-order violated", "k enough satisfied", "k * inconclusive state_lost")
 	if m, err := s.lookup(s.witness, "k"); err != nil || len(m.Verdicts) != 3 {
