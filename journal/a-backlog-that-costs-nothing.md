@@ -76,7 +76,7 @@ So we dropped the right idea until a cluster had 256. We did not run the final r
 ## Results
 
 Each cell has three runs. Seven clusters shared 32 virtual cores, each with three for its nodes and one for the load, or five and one where each node had its own. The victim got no events, and was watched for 60 s. No verdict was bad.
-Only the kill at 80% used a disk in the last two columns. The others used a file system in memory, since five clusters on one disk had stalled together for up to 3 s.
+Only the kill at 80% in the last two columns, and the last two rows, used a disk. The others used a file system in memory, since five clusters on one disk had stalled together for up to 3 s.
 
 | slowest verdict, s | `a8956491` | cheap waits and rows | and the repair's rule |
 |---|---|---|---|
@@ -99,7 +99,7 @@ On five cores a deadline took about 45 µs, of which checkpoints, merges and the
 
 ## An hour
 
-`bench/soak --live 5000000 --rate 6000 --duration 1h --churn 8m --node-arg=--retain=5m fill soak` ran once, on a build with the cheap waits and rows, and with no beat. It shared twelve cores and a disk with test suites, at a load average of 90 to 250.
+`bench/soak --live 5000000 --rate 6000 --duration 1h --churn 8m --node-arg=--retain=5m fill soak` ran once, on a build with the cheap waits and rows, and with no beat. It shared twelve cores and a disk with test suites, at a load average of 90 to 190.
 Six nodes were replaced. No verdict was bad among 22 million events.
 
 | minutes with no replacement | CPU for an event, µs | largest node, MiB | disks, GB |
