@@ -29,7 +29,23 @@ Always asking costs 6% here, where the prototype had it at 0.2 µs. Dropping `Mo
 
 One acknowledgement for a batch, as a bitmap, would have saved 0.4% less its own cost, and was not kept.
 
+## On a quiet machine
+
+Five nodes on 32 cores, three alternate runs. The first two rows are of the host's and the home's changes. The others are of the later ones, with `codec.Reader.Long` and one prefetch for each seat (`27fbc0c1`).
+
+| Load | Before | After |
+|---|---|---|
+| `stream-full`, µs an event | 29.0, 31.2, 29.1 | 28.4, 27.9, 28.0 |
+| `client-full`, µs an event | 47.3, 47.4, 47.0 | 47.6, 46.2, 45.5 |
+| A hot key with 50 writers, CPU seconds | 5.0, 5.3, 4.6 | 4.7, 4.9, 4.7 |
+| Endless keys, µs an event | 40, 40, 42 | 43, 38, 38 |
+| The same, thousand events in 5 s | 639, 852, 603 | 504, 610, 633 |
+| Filling and waking a million sleeping monitors, CPU seconds | 44.7, 43.4, 42.7 | 47.5, 45.4, 46.1 |
+| The same, p99 to a verdict in ms | 13, 13, 13 | 16, 20, 17 |
+
+So the gain at full speed is 2 to 4%, and the hot key and endless keys show none beyond the noise. **Sleeping monitors were 6% dearer in every run**, and the cause is not known. Wide forks and 3,000 rules were not compared.
+
 ## What is left
 
 The profile is flat. The codec has 7%, `memmove` 3.5% and prefetching 3.4%, and the rest is in smaller pieces. Fewer shards gained more than any change to this code, since each round then touches less memory.
-Sections by kind, commits in their stored form, commits without waiters and a lazy index by due time were not built, so nothing here says what they would gain.
+Sections by kind, commits in their stored form, commits without waiters and a lazy index by due time were not built, so nothing here says what they would gain. All of the index is 3% of a node, which bounds the last.
