@@ -56,6 +56,29 @@ func TestALateAnswerDoesNotPassAfterAStandstillThoughItOvertakesItsTrigger(t *te
 	}
 }
 
+// The standstill is too short for a takeover. It ends at any point between two heartbeats.
+func TestACheckOfTheTimeCoversNoLaterStandstill(t *testing.T) {
+	const suspended, late = 350 * ms, 300 * ms
+	for phase := range time.Duration(5) {
+		t.Run(fmt.Sprint(phase*20*ms), func(t *testing.T) {
+			s := raceStage(t)
+			s.Run(phase * 20 * ms)
+			s.ack(s.home, askEvent)
+			due, other := s.Now+raceWithin, answerEvent
+			other.Key = "other"
+			s.submit(s.home, other)
+			if s.Run(due + late - suspended - s.Now); s.home.Core.Control().TimeChecked() == 0 {
+				t.Fatal("the home has not checked its time")
+			}
+			s.suspend(s.home, suspended)
+			s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{s.home}, answerEvent))
+			if err := s.lateAnswerPassed(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 // The instance's deadline is then far off, though its cutoff has passed.
 func TestALateAnswerDoesNotPassAfterAStandstillThoughItsTriggerWasLongOnItsWay(t *testing.T) {
 	t.Parallel()
