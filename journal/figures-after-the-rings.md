@@ -20,3 +20,10 @@ We claim no gain in throughput, since nothing aimed at one. The memory follows t
 | a node is cut off | 386, 304, 315 | 67, 101, 68 |
 
 A run between the two builds had waits of 4 to 9 s under the same faults. Each Go client that lost its node searched all rings for dead ones, so a thousand clients did quadratic work. `6c977665` lets one search at a time.
+
+## After the beat and rounds
+
+[The manual](../docs/operating/performance.md) has `75263b77` beside `5a0151f3`. Against `a8956491` above, the longest wait after a pause or a cut rose from about 68 ms to about 190, which is more than one beat explains. We did not trace that.
+
+The same runs had `flood` for 10 s, which is too short for its late sender to start. Capacity was 35,000, 34,000 and 35,000 events/s before, and 46,000, 47,000 and 44,000 after. Of that, 69, 86 and 75% was carried, and then 80, 81 and 75%.
+The bystander's p99 was 216, 257 and 211 ms, and then 237, 127 and 269.

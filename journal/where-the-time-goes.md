@@ -105,6 +105,8 @@ At 100,000 events/s, the tenth of the hosts with the longest acknowledgements lo
 **Our own watch was part of the load.** With 3,000 rules, each node's `/metrics` had about 19,000 series, and reading them took a third of a host's node at 100,000 events/s.
 We don't know how much of the p99 that caused. It would have hit users too, so now only nodes with shards list every rule.
 
+[A host's limit](bugs/stalls-pass-for-a-queue.md) has since changed for the first point, and [the takeovers](noisy-machines.md) turned out to help in the model. Neither has run on these machines.
+
 ## Two trials on the same machines
 
 Both are the beat's build with [a patch](where-the-time-goes.patch), in one run each.
@@ -131,4 +133,4 @@ Six holders with four cores and 30 hosts with one ran `30862e91` and the beat's 
 | three regions, 70 to 150 ms, 250 | 606 | 629 | 356 | 337 | 349 | 295 |
 
 **The gain survived separate clocks, but not longer round trips.** From 2 ms on the steps turned themselves off, so a verdict still waited for the beat and the holders gained nothing.
-We first blamed the clocks' error, and it was the round trip. `f8ceea1d` keeps the steps up to 6.5 ms, and has not run on these machines.
+We first blamed the clocks' error, and it was the round trip. `e9422559` keeps the steps up to 6.5 ms, and has not run on these machines.
