@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/base/disk"
@@ -16,6 +17,9 @@ import (
 // maxBacklog is how many bytes may wait for the disk before the node stops storing for others.
 const maxBacklog = 128 << 20
 
+// loops counts the nodes that run in this process. If their loops kept all its processors, nothing else would get one.
+var loops atomic.Int32
+
 // loop runs the core on the poller's goroutine, until ctx ends or the node can't go on.
 // In each iteration the poller gives it frames from peers, events from streams, and posted calls.
 func (n *node) loop(ctx context.Context) error {
@@ -28,7 +32,8 @@ func (n *node) loop(ctx context.Context) error {
 	n.core.Enter().UseShelves(func() host.Shelf { return spilled.Region() })
 	begin := func() { slow.iterationBegan = time.Now() }
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
-	dedicated := runtime.GOMAXPROCS(0) > 2
+	dedicated := runtime.GOMAXPROCS(0) > 2*int(loops.Add(1))
+	defer loops.Add(-1)
 	spare := runtime.GOMAXPROCS(0) >= processors && runtime.NumCPU() >= spareCores
 	waking := new(waking)
 	end := func(tick bool) error { return n.endIteration(tick, waking) }
