@@ -160,6 +160,9 @@ stage_upgrades() {
 	return $status
 }
 
+# The binary and the libraries, installed outside the checkout.
+stage_installed() { for way in git package; do .ci/installed/run $way "$old_python/bin/python"; done; }
+
 # The checkers must find bugs that are planted: the models in their mutants, and the audit in real nodes.
 stage_mutants() { nice go test -count=1 -timeout 30m ./internal/verify/logmodel ./internal/verify/votermodel -run Mutants -mutate; }
 stage_audit() { go test -count=1 -timeout 30m ./internal/verify/sim -run AuditFinds -audit; }

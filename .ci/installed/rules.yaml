@@ -1,0 +1,5 @@
+entity: parcel
+rules:
+  - name: release-order
+    when: released
+    require: cleared -> paid -> scanned
