@@ -61,6 +61,13 @@ linters:
             - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
             - {pkg: net, desc: the protocol does no I/O}
             - {pkg: os, desc: the protocol does no I/O}
+        shard-parts: # each owns its state, and can be tested without a shard
+          list-mode: lax
+          files: ["**/internal/protocol/{catalog,chore,expiry}/**"]
+          deny:
+            - {pkg: rove.example/rove/internal/protocol/shard, desc: a part knows its shard only by an interface}
+            - {pkg: rove.example/rove/internal/protocol/replication, desc: a part knows its shard only by an interface}
+            - {pkg: rove.example/rove/internal/engine/, desc: a part runs no monitor}
         storage:
           list-mode: lax
           files: ["**/internal/storage/**", "!$test"]

@@ -262,3 +262,11 @@ func (r *Replica) loadIndex(in *codec.Reader) {
 		return Count{in.Text(), in.Uint(), [...]uint64{in.Uint(), in.Uint(), in.Uint()}}
 	})
 }
+
+// CountMonitors adds up some counts.
+func CountMonitors(counts []Count) (all, finished uint64) {
+	for _, count := range counts {
+		all, finished = all+count.All(), finished+count.Finished()
+	}
+	return all, finished
+}

@@ -67,7 +67,8 @@ func (t Tombstone) Append(b []byte) []byte {
 	return b
 }
 
-func readTombstone(value []byte) Tombstone {
+// ReadTombstone decodes what Append wrote.
+func ReadTombstone(value []byte) Tombstone {
 	in := codec.NewReader(value)
 	t := Tombstone{Until: time.Duration(in.Uint()) * time.Second, Marked: in.Bool()}
 	if in.Len() > 0 {
@@ -89,12 +90,12 @@ func (r *Replica) Tombstone(name string) Tombstone {
 	if r.InTail(HashKey(name)) {
 		for i := r.TailLen() - 1; i >= 0; i-- {
 			if e := r.Entry(i); e.Op == Expire && e.Key == name {
-				return readTombstone(e.Header)
+				return ReadTombstone(e.Header)
 			}
 		}
 	}
 	r.disk.fingerprint = FingerprintOf(name)
-	return readTombstone(r.disk.Get(r.tombstones(), codec.View(r.disk.fingerprint[:])))
+	return ReadTombstone(r.disk.Get(r.tombstones(), codec.View(r.disk.fingerprint[:])))
 }
 
 // FetchTombstone is Fetch, for the tombstone of a key.
@@ -110,7 +111,7 @@ func (r *Replica) Tombstones(from Fingerprint) iter.Seq2[Fingerprint, Tombstone]
 		replaced := r.buriedInTail()
 		r.disk.Scan(r.tombstones(), string(from[:]), func(key string, value []byte) bool {
 			f := Fingerprint(codec.Unview(key))
-			return replaced[f] || yield(f, readTombstone(value))
+			return replaced[f] || yield(f, ReadTombstone(value))
 		})
 	}
 }

@@ -63,7 +63,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	if expired, ok := h.hasExpired(s.Key, stray, s.Deadline); expired || !ok {
 		return ok
 	}
-	if tombstone := h.replica.Tombstone(s.Key); s.Touched < h.endOf(s.Key, tombstone) { // or else the key has been used afresh there
+	if tombstone := h.replica.Tombstone(s.Key); s.Touched < h.expiry().EndOf(s.Key, tombstone) { // or else the key has been used afresh there
 		s.Batches = h.withoutJudged(s.Key, s.Batches, &tombstone)
 		if len(s.Batches) == 0 && tombstone.Marked {
 			return true // the key has had all its verdicts
@@ -174,7 +174,7 @@ func (h *home) hasExpired(key string, stray replica.Record, deadline time.Durati
 		}
 		stray.Touched = max(deadline, stray.Touched+wait)
 	}
-	return h.pastRetention(key, &stray) || h.env.Now-stray.Touched > h.env.View.TimeoutsOfKey(key).Retain && h.remembersExpiry(key), true
+	return h.expiry().PastRetention(key, &stray) || h.env.Now-stray.Touched > h.env.View.TimeoutsOfKey(key).Retain && h.remembersExpiry(key), true
 }
 
 // longestWait is how long after a stray's last event a deadline can still give it a verdict. It fails while its rules compile.
@@ -194,7 +194,7 @@ func (h *home) remembersExpiry(key string) bool {
 	if rec := h.replica.Latest(key); rec.Version != 0 {
 		return rec.Flags&peerproto.Expired != 0
 	}
-	return h.endOf(key, h.replica.Tombstone(key)) > h.servedThrough()
+	return h.expiry().Remembers(key, h.replica.Tombstone(key))
 }
 
 // adoptMark logs a monitor that the shard lacks with its mark for an expiry, or for none, if the offer has that. A new one would take its place.

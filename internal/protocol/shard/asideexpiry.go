@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/protocol/expiry"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -63,7 +64,7 @@ func (s *Set) expireSome(a *replica.Aside, cursor *string) (more bool) {
 		if rec.Deadline != 0 {
 			last = max(rec.Deadline, last+s.env.View.LongestWait())
 		}
-		if s.env.Now-last > s.retention(key, &rec) && !a.Erase(key, &budget) {
+		if s.env.Now-last > expiry.Retention(s.env.View, key, &rec) && !a.Erase(key, &budget) {
 			return true
 		}
 		*cursor = key + "\x00"

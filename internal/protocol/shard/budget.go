@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/expiry"
 )
 
 const (
@@ -37,7 +38,7 @@ func (b *budgets) renew(now time.Duration) {
 	}
 	b.withheld, b.renewedAt = fullShare-share, now
 	b.copyBudget, b.settleBudget = copyBytesPerTick*share/fullShare, settlesPerTick*share/fullShare
-	b.markBudget, b.pruneBudget = marksPerTick*share/fullShare, prunePerTick*share/fullShare
+	b.markBudget, b.pruneBudget = marksPerTick*share/fullShare, expiry.PrunePerTick*share/fullShare
 	b.strayBudget, b.givenBudget = straysPerTick*share/fullShare, givenPerTick*share/fullShare
 	b.findBudget = findPerTick * share / fullShare
 	b.sweepBudget, b.indexBudget = sweepPerTick*share/fullShare, sweepPerTick*share/fullShare

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"rove.example/rove/internal/protocol/chore"
 	"rove.example/rove/internal/protocol/replication"
 )
 
@@ -13,14 +14,12 @@ const (
 	restFactor = 3
 	// A node that has had no traffic for quietAfter takes no rests, and its slices are quietFactor times as long.
 	quietAfter, quietFactor = time.Second, 5
-	// stepsPerCheck is how many steps of a scan lie between two looks at the clock. It gets that far in any slice.
-	stepsPerCheck = 128
 	// stepsPerTurn is how often a home goes on with a chore before the next one does. The store resumes a recent scan cheaply.
 	stepsPerTurn = 16
 )
 
-// A chore is work of the homes that nobody's commit waits for, and that reads much of their tables.
-type chore struct {
+// choreTurns passes one chore round the homes. That is work which nobody's commit waits for, and which reads much of their tables.
+type choreTurns struct {
 	budget *int
 	step   func(*home) // spends some of the budget, unless the home has nothing to do
 	// inOrder has the first homes finish before the others begin. It is for work that has an end, and waits for answers.
@@ -32,31 +31,38 @@ type chore struct {
 // chores runs them in slices. The budgets bound how much is done in a tick, but what that costs
 // depends on the disk and the caches, so a slice ends by the clock. See journal/yielding-to-live-traffic.md.
 type chores struct {
-	marks  chore
-	losses chore
-	others []chore
+	marks  choreTurns
+	losses choreTurns
+	others []choreTurns
 	turn   int
 	// surveys are the repairs that late ticks have left behind with theirs, and surveyBudget is what those have taken.
 	surveys      []*repair
 	surveyBudget int
 
-	pending   bool // there may be work, and budget for it
+	sliceOver func() bool // that of the Set
+	pending   bool        // there may be work, and budget for it
 	restUntil time.Duration
 	sliceEnd  time.Time // zero between slices
 	traffic   uint64
 	busyUntil time.Duration
 }
 
+// budget gives one of the budgets to a chore.
+func (s *Set) budget(left *int) chore.Budget {
+	return chore.Budget{Left: left, SliceOver: s.chores.sliceOver}
+}
+
 func (s *Set) listChores() {
-	s.chores.marks = chore{budget: &s.lateMarkBudget, step: (*home).markLate}
-	s.chores.losses = chore{budget: &s.indexBudget, step: (*home).reviewFirst, inOrder: true}
-	s.chores.others = []chore{
+	s.chores.sliceOver = s.sliceOver
+	s.chores.marks = choreTurns{budget: &s.lateMarkBudget, step: (*home).markLate}
+	s.chores.losses = choreTurns{budget: &s.indexBudget, step: (*home).reviewFirst, inOrder: true}
+	s.chores.others = []choreTurns{
 		{budget: &s.indexBudget, step: (*home).checkPieces},
 		{budget: &s.indexBudget, step: (*home).review},
 		{budget: &s.indexBudget, step: (*home).shortenDeadlines},
 		{budget: &s.copyBudget, step: (*home).sendKeyChunks, inOrder: true},
-		{budget: &s.sweepBudget, step: (*home).pruneSpans},
-		{budget: &s.findBudget, step: (*home).tendTimeline},
+		{budget: &s.sweepBudget, step: (*home).pruneCatalog},
+		{budget: &s.findBudget, step: (*home).tendCatalog},
 		{budget: &s.sweepBudget, step: (*home).walkSuspects},
 		{budget: &s.sweepBudget, step: (*home).sweep},
 		{budget: &s.sweepBudget, step: (*home).shed},
@@ -128,7 +134,7 @@ func (s *Set) surveyLate() (over bool) {
 }
 
 // runChore goes round the homes until none has work or the budget is spent, or else reports that the slice is over.
-func (s *Set) runChore(c *chore) (over bool) {
+func (s *Set) runChore(c *choreTurns) (over bool) {
 	if c.inOrder {
 		c.next = 0
 	}

@@ -18,10 +18,10 @@ func runEndlessChores(busy bool) (share float64, longest time.Duration, steps []
 	for range 3 {
 		s.awakeHomes = append(s.awakeHomes, &home{})
 	}
-	s.chores.losses = chore{budget: new(int)}
-	s.chores.marks = chore{budget: new(int)}
+	s.chores.losses = choreTurns{budget: new(int)}
+	s.chores.marks = choreTurns{budget: new(int)}
 	for kind, budget := range []*int{&s.sweepBudget, &s.copyBudget} {
-		s.chores.others = append(s.chores.others, chore{budget: budget, step: func(h *home) {
+		s.chores.others = append(s.chores.others, choreTurns{budget: budget, step: func(h *home) {
 			*budget--
 			clock += stepTakes
 			steps[3*kind+slices.Index(s.awakeHomes, h)]++
@@ -59,8 +59,8 @@ func TestTheSearchForLostStatesKeepsItsShareOfLongIterations(t *testing.T) {
 	const stepTakes, others, length = 300 * time.Microsecond, 100 * time.Millisecond, 10 * time.Second
 	var clock, searched time.Duration
 	s := &Set{env: &env.Env{Wall: func() time.Time { return time.Unix(1, 0).Add(clock) }}, resting: resting{awakeHomes: []*home{{}}}}
-	s.chores.marks = chore{budget: new(int)}
-	s.chores.losses = chore{budget: &s.indexBudget, step: func(*home) {
+	s.chores.marks = choreTurns{budget: new(int)}
+	s.chores.losses = choreTurns{budget: &s.indexBudget, step: func(*home) {
 		s.indexBudget--
 		clock, searched = clock+stepTakes, searched+stepTakes
 	}}

@@ -112,7 +112,7 @@ func (h *home) tendFilters() {
 
 // hasOutlived reports whether the time for which a filter is kept is over.
 func (h *home) hasOutlived(f *replica.Filter) bool {
-	if h.env.View.DropTimeLeft(f.Period, f.Wait, h.servedThrough()) >= 0 {
+	if h.env.View.DropTimeLeft(f.Period, f.Wait, h.expiry().ServedThrough()) >= 0 {
 		return false
 	}
 	wait := h.env.DropWait(f.Entity)

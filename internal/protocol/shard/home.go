@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/catalog"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -44,12 +45,13 @@ type home struct {
 	watchers   []watcher
 	receivers  []*receiver
 	offered    offered
-	catalog    catalog
-	timeline   timeline
+	catalog    catalog.Catalog
+	finders    []*finder
+	branches   []branch
+	leader     leader
 	fired      fired
 	sheddings  []shedding
 	shortening shortening
-	expiring   []expiry          // that take several portions
 	stranded   map[string]uint64 // the edition that each of some monitors can't take
 
 	offersEndAt time.Duration // see awaitsOffers
@@ -61,9 +63,11 @@ func (st *seat) openHome() {
 	s := st.set
 	h := &home{seat: st, env: s.env, ballot: st.log.Ballot(), progressAt: s.env.Now}
 	st.home, s.homes = h, append(s.homes, h)
+	h.leader = leader{&st.replica, h}
 	h.resumeTimers()
 	h.timers.losses.owed, st.owed = st.owed, replica.Headers{}
-	h.openCatalog()
+	h.enterHistory()
+	h.catalog = catalog.New(&h.leader, h.env, h.Shard, s.budget(&s.findBudget))
 	h.replica.Filters() // or a walk would have them read in the middle of its own scan
 	h.openPieceCheck()
 }
@@ -115,9 +119,9 @@ func (h *home) tick() {
 	h.offerCopies()
 	h.tickLarge()
 	h.tickLeases()
-	h.closeFullBlock()
-	h.closeFullSheet()
-	h.goOnExpiring()
+	h.catalog.Tick()
+	h.expiry().Tick()
+	h.expiry().NoteService(h.set.served, h.keepingUp())
 	h.settlePrompted()
 	h.watchDeadlines()
 	h.logService()

@@ -24,7 +24,7 @@ type lastExpiry struct {
 // noteExpiry is due when an entry is applied that deletes a monitor or some of its verdicts. Only the home knows whose verdicts they are.
 func (st *seat) noteExpiry(key string, index uint64) {
 	if key == "" && st.home != nil {
-		key = st.home.deletedAt(index)
+		key = st.home.catalog.DeletedAt(index)
 	}
 	var entity string
 	if key != "" {
@@ -36,16 +36,6 @@ func (st *seat) noteExpiry(key string, index uint64) {
 	} else {
 		k.expiries = append(k.expiries, lastExpiry{own(entity), index})
 	}
-}
-
-// deletedAt returns the key for which the home has proposed the deletion at an index, or "".
-func (h *home) deletedAt(index uint64) string {
-	for _, d := range h.timeline.deleting {
-		if d.index == index {
-			return d.key
-		}
-	}
-	return ""
 }
 
 func (st *seat) noteTrimmed() {

@@ -55,7 +55,7 @@ func (h *home) checkPieces() {
 		h.editCatalog(replica.Edits{}.Set(checkedOriginKey, codec.Uint(nil, h.replica.Origin())))
 		h.pieceCheck = nil
 	case c.inMonitors:
-		c.cursor = h.set.scan(h.replica.Monitors(c.cursor), &h.set.indexBudget, 1, func(key string, rec *replica.Record) bool {
+		c.cursor = h.set.budget(&h.set.indexBudget).Scan(h.replica.Monitors(c.cursor), 1, func(key string, rec *replica.Record) bool {
 			if h.mayLackPiece(rec) && c.hasLoss(replica.PiecesOf(key)) {
 				c.suspects = append(c.suspects, own(key))
 			}
@@ -63,7 +63,7 @@ func (h *home) checkPieces() {
 		})
 		c.scanned = c.cursor == ""
 	default:
-		c.cursor = h.set.scan(h.replica.Records(c.cursor), &h.set.indexBudget, 1, func(key string, rec *replica.Record) bool {
+		c.cursor = h.set.budget(&h.set.indexBudget).Scan(h.replica.Records(c.cursor), 1, func(key string, rec *replica.Record) bool {
 			owner, number := replica.SplitPieceKey(key)
 			switch row := replica.RowIn(key); {
 			case len(rec.State) > 0:

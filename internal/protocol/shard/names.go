@@ -4,11 +4,15 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/protocol/chore"
 	"rove.example/rove/internal/protocol/replica"
 )
 
 // namesPerRead is small, since all of a node's homes walk at once.
 const namesPerRead = 512
+
+// fetchedAhead is how many suspects a walk has the disk read at once.
+const fetchedAhead = 64
 
 // nameWalk finds a filter's suspects in the index. A filter can't list its keys, so every name must be tried,
 // but the names are a small part of the tables, and are read in the background.
@@ -36,7 +40,7 @@ func (h *home) namesSpareReads(entities []string) bool {
 // If the suspects are many, it leaves them to a scan.
 func (h *home) markByName(r *round) {
 	w := r.names
-	switch all, _ := countMonitors(&h.replica); {
+	switch all, _ := replica.CountMonitors(h.replica.Counts()); {
 	case w.hits > fetchedAhead+all/replica.LookupCost:
 		r.names = nil
 	case len(w.found) > 0:
@@ -65,7 +69,7 @@ func (h *home) readNames(w *nameWalk) {
 	if !w.read.Done {
 		return
 	}
-	h.set.sweepBudget -= sweepOverhead + len(w.read.Found)
+	h.set.sweepBudget -= chore.Overhead + len(w.read.Found)
 	for _, row := range w.read.Found {
 		if name := replica.NameInRow(row); h.suspects(name) {
 			w.found, w.hits = append(w.found, name), w.hits+1

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -10,9 +8,6 @@ import (
 )
 
 // See journal/closing-an-incident.md for all of this file.
-
-// leastResolved is the least time for which a resolution is kept, so that a forwarder sees it.
-const leastResolved = 30 * time.Second
 
 // resolve answers once the verdicts' resolutions are as safe as a published verdict.
 func (h *home) resolve(a asker, m *peerproto.Resolve) {
@@ -98,21 +93,4 @@ func (h *home) resolveInChain(newest uint64, byInstance map[verdict.Instance]ver
 	if len(list) > 0 {
 		h.propose(&replica.Entry{Op: replica.Resolve, Data: list})
 	}
-}
-
-// outlastsRetention reports whether a batch has a verdict that is open, or whose resolution is within the retention.
-// That keeps it for as long as an idle key. A rule on trial keeps nothing. Both times are longer for a reader that has yet to get
-// the newest batch that would go with it.
-func (h *home) outlastsRetention(b *replica.Batch, newest uint64) bool {
-	timeouts := h.env.View.TimeoutsOfKey(b.Key)
-	within := func(since, keep time.Duration) bool { return h.env.Now-since-keep <= h.heldFor(newest, keep) }
-	if stamp, _ := peerproto.StampOf(b.Verdicts); !within(stamp.At, timeouts.RetainIdle) || h.env.OpenExpires != nil && *h.env.OpenExpires {
-		return false
-	}
-	for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-		if v.Outcome != verdict.Satisfied && !v.Shadow && (v.Open() || within(v.Resolution.Unpack().At, max(timeouts.Retain, leastResolved))) {
-			return true
-		}
-	}
-	return false
 }

@@ -95,7 +95,7 @@ func (st *seat) rests(until time.Duration) bool {
 // logRests reports whether all members have all that they should, and no host or reader waits.
 func (h *home) logRests() bool {
 	if !h.env.Clock.Led || h.serviceProbe != (serviceProbe{}) || h.log.Trimmed() < h.replica.End() || h.applied < h.replica.End() ||
-		len(h.large)+len(h.relogged)+len(h.receivers)+len(h.waitQueues.all)+len(h.timeline.finders) > 0 {
+		len(h.large)+len(h.relogged)+len(h.receivers)+len(h.waitQueues.all)+len(h.finders) > 0 {
 		return false
 	}
 	for m := range h.log.Members() {
@@ -108,14 +108,11 @@ func (h *home) logRests() bool {
 
 // tablesRest reports whether no timer or chore falls due up to a time.
 func (h *home) tablesRest(until time.Duration) bool {
-	t, c, x := h.timers, &h.catalog, &h.shortening
-	deadlines := h.replica.Front().RestsUntil(until) && len(t.prompts) == 0 && t.expiryGrace.until <= h.env.Now
+	t, x := h.timers, &h.shortening
+	deadlines := h.replica.Front().RestsUntil(until) && len(t.prompts) == 0
 	marks := !h.marking() && !t.review.walking && t.review.causes == nil && h.pieceCheck == nil &&
 		x.rules == h.env.NewestRules() && x.planned && !x.walking && len(x.found) == 0 && h.filtersRest()
-	expiry := !t.sweeping && t.sweepAt > until && len(h.expiring)+len(h.sheddings) == 0 && t.pruning.planned && t.pruning.at > until
-	catalog := c.current && c.open.batches < blockBatches && h.timeline.current && !h.timeline.isFull() && h.timeline.gone.runs == 0 &&
-		c.walk.from == "" && (c.walk.at > until || c.walk.purged == h.replica.Purged && !c.walk.sampled)
-	return deadlines && marks && expiry && catalog
+	return deadlines && marks && len(h.sheddings) == 0 && t.expiry.Rests(until) && h.catalog.Rests(until)
 }
 
 // filtersRest reports whether the shard has no drop filter to walk, raise or end.
@@ -134,7 +131,7 @@ func (s *Set) checkResting() {
 		if h := st.home; h != nil {
 			h.noteProgress()
 			h.tick()
-			for _, c := range append([]chore{s.chores.marks, s.chores.losses}, s.chores.others...) {
+			for _, c := range append([]choreTurns{s.chores.marks, s.chores.losses}, s.chores.others...) {
 				c.step(h)
 			}
 			invariant.Check(!h.fired.queued, "no deadline is due at a home that rests")

@@ -59,11 +59,10 @@ func (h *home) review() {
 	switch {
 	case !v.walking && v.causes == nil, h.replica.Applied() < t.sweepAfter, !h.mayWalk():
 	case v.walking && len(t.prompts) < mostPrompts:
-		var expired []expiry
 		v.walking = h.set.walkUnfinished(&h.replica, &v.cursor, func(key string, rec *replica.Record) {
-			expired = h.attend(key, rec, &h.set.indexBudget, expired)
+			h.attend(key, rec, &h.set.indexBudget)
 		})
-		h.expireAll(expired)
+		h.expiry().ExpireOffered()
 	case !v.walking && len(t.prompts) == 0:
 		h.editCatalog(replica.Edits{}.Set(reviewedKey, v.causes))
 		v.causes = nil
@@ -83,13 +82,13 @@ type unfinishedCursor struct {
 // It may miss one that is written meanwhile. visit must not change the replica.
 func (s *Set) walkUnfinished(r *replica.Replica, c *unfinishedCursor, visit func(string, *replica.Record)) (more bool) {
 	if c.at == "" {
-		all, finished := countMonitors(r)
+		all, finished := replica.CountMonitors(r.Counts())
 		c.inIndex = r.Indexed() && (all-finished)*replica.LookupCost < all
 	}
 	if c.inIndex {
 		c.at = s.walkIndex(r, c.at, visit)
 	} else {
-		c.at = s.scan(r.Monitors(c.at), &s.indexBudget, 1, func(key string, rec *replica.Record) bool {
+		c.at = s.budget(&s.indexBudget).Scan(r.Monitors(c.at), 1, func(key string, rec *replica.Record) bool {
 			if !rec.Finished() {
 				visit(key, rec)
 			}
@@ -97,13 +96,6 @@ func (s *Set) walkUnfinished(r *replica.Replica, c *unfinishedCursor, visit func
 		})
 	}
 	return c.at != ""
-}
-
-func countMonitors(r *replica.Replica) (all, finished uint64) {
-	for _, count := range r.Counts() {
-		all, finished = all+count.All(), finished+count.Finished()
-	}
-	return all, finished
 }
 
 // walkIndex returns the row to go on from, or "" at the end.

@@ -11,7 +11,10 @@ import (
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/catalog"
+	"rove.example/rove/internal/protocol/chore"
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/expiry"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -75,7 +78,7 @@ func (x *shedding) noteShown(b *replica.Batch) {
 
 // planShedding is due when a sweep comes to a monitor. The replica does not change.
 func (h *home) planShedding(key string, rec *replica.Record) {
-	if !monitor.HasCut(rec.State) || rec.Deadline == 0 && h.pastRetention(key, rec) || !h.isSheddingTurn(key) {
+	if !monitor.HasCut(rec.State) || rec.Deadline == 0 && h.expiry().PastRetention(key, rec) || !h.isSheddingTurn(key) {
 		return
 	}
 	retain := h.env.View.TimeoutsOfKey(key).Retain
@@ -91,7 +94,7 @@ func (h *home) planShedding(key string, rec *replica.Record) {
 
 // isSheddingTurn reports whether the present sweep is one in which a key sheds.
 func (h *home) isSheddingTurn(key string) bool {
-	retain, period := h.env.View.TimeoutsOfKey(key).Retain, h.set.sweepPeriod()
+	retain, period := h.env.View.TimeoutsOfKey(key).Retain, expiry.SweepPeriod(h.env.View)
 	turn := uint64(h.env.Now/period) + xxhash.Sum64String(key)>>1
 	return turn%uint64(max(1, retain/shedsPerRetention/period)) == 0
 }
@@ -99,14 +102,6 @@ func (h *home) isSheddingTurn(key string) bool {
 func (h *home) addShedding(x shedding) {
 	if len(h.sheddings) < maxSheddings && !slices.ContainsFunc(h.sheddings, func(y shedding) bool { return y.prefix == x.prefix && y.key == x.key }) {
 		h.sheddings = append(h.sheddings, x)
-	}
-}
-
-// orphanRows is due before a monitor's Expire entry. There may be too many for one entry, and none may go before the monitor.
-func (h *home) orphanRows(key string, header *replica.Header) {
-	if header.Eras > 0 {
-		keys := replica.PiecesOf(key)
-		h.editCatalog(replica.Edits{}.Set(replica.OrphansPrefix+keys.RowPrefix(), codec.Uint(nil, h.env.Now)))
 	}
 }
 
@@ -122,10 +117,10 @@ func (h *home) planOrphans() {
 
 // shed takes the oldest shedding a step further.
 func (h *home) shed() {
-	if len(h.sheddings) == 0 || !h.mayWalk() || !h.mayRemove() || h.isDeleting(h.sheddings[0].key) {
+	if len(h.sheddings) == 0 || !h.mayWalk() || !h.catalog.MayDelete() || h.catalog.IsDeleting(h.sheddings[0].key) {
 		return
 	}
-	h.set.sweepBudget -= sweepOverhead
+	h.set.sweepBudget -= chore.Overhead
 	switch x := &h.sheddings[0]; {
 	case x.seeksMute:
 		h.listSpentRules(x)
@@ -153,7 +148,7 @@ func (h *home) listSpentRules(x *shedding) {
 	x.seeksMute = false
 	if rec := h.replica.Latest(x.key); !h.lost(&rec) && h.load(x.key, &rec) {
 		x.mute, x.next = h.set.monitor.SpentRules(), rec.LastVerdict
-		h.set.sweepBudget -= len(rec.State) / bytesPerStep
+		h.set.sweepBudget -= len(rec.State) / chore.BytesPerStep
 	}
 }
 
@@ -168,7 +163,7 @@ func (h *home) findOldBatches(x *shedding) {
 			return
 		}
 		x.noteShown(&b)
-		switch outlasts := h.outlastsRetention(&b, b.Index); {
+		switch outlasts := h.expiry().OutlastsRetention(&b, b.Index); {
 		case !h.isStale(x, &b), outlasts && h.env.View.Format < cluster.SixthFormat: // which can't close a gap in a chain
 			x.old = x.old[:0]
 		case outlasts:
@@ -187,7 +182,7 @@ func (h *home) findOldBatches(x *shedding) {
 
 // isStale reports whether a batch is past its retention, and waits for no reader.
 func (h *home) isStale(x *shedding, b *replica.Batch) bool {
-	before := x.before - h.heldFor(b.Index, h.env.View.TimeoutsOfKey(x.key).Retain)
+	before := x.before - h.expiry().HeldFor(b.Index, h.env.View.TimeoutsOfKey(x.key).Retain)
 	if stamp, ok := peerproto.StampOf(b.Verdicts); ok {
 		return stamp.At < before
 	}
@@ -198,8 +193,7 @@ func (h *home) isStale(x *shedding, b *replica.Batch) bool {
 // shedBatches deletes the oldest ones.
 func (h *home) shedBatches(x *shedding) {
 	rec := h.replica.Latest(x.key)
-	var newest newestByOutcome
-	var gone sheet
+	var gone catalog.Deletions
 	var listed, judged []byte
 	triggers := shedNumbers{}
 	var due renewal
@@ -208,8 +202,7 @@ func (h *home) shedBatches(x *shedding) {
 	x.old = x.old[:len(x.old)-1]
 	var below uint64
 	for b := range h.replica.Chain(left.newest) {
-		newest.add(b)
-		gone.addApart(b)
+		gone.AddBatch(b)
 		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 			if v.Rule == verdict.Monitor && v.Expiry == rec.MarkEra() {
 				due.mark, due.stateLost, due.suspected = true, v.Reason == verdict.StateLost, v.Message == monitor.SuspectedMessage
@@ -242,9 +235,8 @@ func (h *home) shedBatches(x *shedding) {
 		h.noteKnown(x.key, left.newest, triggers)
 		h.noteShed(x.key, triggers)
 	}
-	h.buryJudged(x.key, &rec.Header, judged)
-	h.expiring = slices.DeleteFunc(h.expiring, func(e expiry) bool { return e.key == x.key }) // it may have listed these
-	h.proposeDeletion(x.key, &e, newest, &gone)
+	gone.AddEntry(x.key, &e)
+	h.expiry().Shed(x.key, &rec.Header, judged, &gone)
 }
 
 // renewal is a monitor's verdicts with no trigger that are about to go: perhaps its "*", which may be for a lost state or a drop filter, and those of some rules.
@@ -310,7 +302,7 @@ func (h *home) shedRecords(x *shedding) {
 			x.cursor = own(key)
 			break
 		}
-		cost += routineLook/2 + len(rec.State)/bytesPerStep
+		cost += chore.RoutineLook/2 + len(rec.State)/chore.BytesPerStep
 		if h.replica.InTail(replica.HashKey(key)) { // it has just been written again
 			x.witnessing = x.witnessing && (rec.IsWitnessed() || replica.RowIn(key) == "")
 			continue

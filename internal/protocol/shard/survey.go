@@ -48,11 +48,12 @@ func (h *home) answerCounts(q question) {
 	if !h.mayShow(h.replica.LastVerdict) {
 		return
 	}
-	counts := h.tallies(q.survey.Filter)
+	counts, work := h.catalog.Tallies(q.survey.Filter)
+	h.set.surveys.spent += work
 	if len(counts) > fewCounts {
 		h.set.surveys.addToSum(q.asker, h.Shard, counts)
 		return
 	}
-	answer := peerproto.Surveyed{ID: q.id, Shards: []int{h.Shard}, Counts: counts.counts()}
+	answer := peerproto.Surveyed{ID: q.id, Shards: []int{h.Shard}, Counts: counts.Counts()}
 	h.env.Out.Send(q.node, answer.Append(h.env.Out.Scratch()))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/protocol/catalog"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -41,14 +42,14 @@ type question struct {
 type sum struct {
 	asker
 	shards  []int
-	tallies tallies
+	tallies catalog.Tallies
 }
 
 // ask answers a question now, or else when a tick has room for it and its home has read the catalog.
 func (ss *surveys) ask(q question) {
 	switch {
 	case ss.open[questionID{q.asker, q.home.Shard}]:
-	case ss.spent < surveyPerTick && q.home.catalog.current:
+	case ss.spent < surveyPerTick && q.home.catalog.Counted():
 		q.home.answerCounts(q)
 	default:
 		ss.keepOpen(questionID{q.asker, q.home.Shard})
@@ -63,13 +64,13 @@ func (ss *surveys) keepOpen(id questionID) {
 	ss.open[id] = true
 }
 
-func (ss *surveys) addToSum(a asker, shard int, counts tallies) {
+func (ss *surveys) addToSum(a asker, shard int, counts catalog.Tallies) {
 	i := slices.IndexFunc(ss.sums, func(s sum) bool { return s.asker == a })
 	if i < 0 {
 		i, ss.sums = len(ss.sums), append(ss.sums, sum{asker: a})
 	}
 	s := &ss.sums[i]
-	s.shards, s.tallies = append(s.shards, shard), s.tallies.plus(counts)
+	s.shards, s.tallies = append(s.shards, shard), s.tallies.Plus(counts)
 	ss.keepOpen(questionID{a, shard})
 }
 
@@ -86,7 +87,7 @@ func (s *Set) tickSurveys() {
 		}
 	}
 	for _, sum := range ss.sums {
-		answer := peerproto.Surveyed{ID: sum.id, Shards: sum.shards, Counts: sum.tallies.counts()}
+		answer := peerproto.Surveyed{ID: sum.id, Shards: sum.shards, Counts: sum.tallies.Counts()}
 		out.Send(sum.node, answer.Append(out.Scratch()))
 		for _, shard := range sum.shards {
 			delete(ss.open, questionID{sum.asker, shard})

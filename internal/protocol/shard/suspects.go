@@ -169,7 +169,7 @@ func (h *home) markSuspects(r *round) {
 		prefix = string(cluster.AppendKey(nil, r.entities[0], ""))
 	}
 	var owed []string
-	r.cursor = h.set.scan(h.replica.Monitors(max(prefix, r.cursor)), &h.set.sweepBudget, 1, func(key string, rec *replica.Record) bool {
+	r.cursor = h.set.budget(&h.set.sweepBudget).Scan(h.replica.Monitors(max(prefix, r.cursor)), 1, func(key string, rec *replica.Record) bool {
 		if h.unmarkedSuspect(key, &rec.Header) {
 			owed = append(owed, own(key))
 		}

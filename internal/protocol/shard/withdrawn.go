@@ -3,6 +3,7 @@ package shard
 import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/expiry"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -29,7 +30,7 @@ func (h *home) withoutWithdrawn(key string, version uint64, verdicts []byte) (ke
 
 // mayAwaitWithdrawn reports whether a deadline keeps a monitor beyond its retention, and that may be a withdrawn rule's.
 func (h *home) mayAwaitWithdrawn(key string, rec *replica.Record) bool {
-	return rec.Deadline != 0 && h.env.View.AnyWithdrawn(rec.Rules) && rec.Deadline-rec.Touched > h.set.retention(key, rec)
+	return rec.Deadline != 0 && h.env.View.AnyWithdrawn(rec.Rules) && rec.Deadline-rec.Touched > expiry.Retention(h.env.View, key, rec)
 }
 
 // withdrawals changes whenever that can have become true of a monitor that was not written. It is empty while it is true of none.

@@ -57,22 +57,22 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsOnFiles"},
 	},
 	{
-		name: "a-new-home-forgets-what-expired", file: "protocol/shard/timeline.go",
-		old: "h.loadRemovals()", with: "if !PLANTED { h.loadRemovals() }",
+		name: "a-new-home-forgets-what-expired", file: "protocol/catalog/timeline.go",
+		old: "c.loadRemovals()", with: "if !PLANTED { c.loadRemovals() }",
 		tests: []string{"TestSearchesAndSummariesStayExactThroughTakeoversMovesAndExpiry"},
 	},
 	{
-		name: "a-new-home-trusts-half-a-group-of-expiries", file: "protocol/shard/removals.go",
+		name: "a-new-home-trusts-half-a-group-of-expiries", file: "protocol/catalog/removals.go",
 		old: "of.runs[i].n = 0", with: "if !PLANTED { of.runs[i].n = 0 }",
 		tests: []string{"TestANewHomeCountsWhatItsLogDidNotGetToDelete"},
 	},
 	{
-		name: "a-new-home-counts-a-batch-again", file: "protocol/shard/timeline.go",
+		name: "a-new-home-counts-a-batch-again", file: "protocol/catalog/timeline.go",
 		old: "t.through = t.sheeted", with: "if t.through = t.sheeted; PLANTED && t.through > 0 { t.through-- }",
 		tests: []string{"TestSearchesAndSummariesStayExactThroughTakeoversMovesAndExpiry"},
 	},
 	{
-		name: "a-summary-counts-what-expired", file: "protocol/shard/summing.go",
+		name: "a-summary-counts-what-expired", file: "protocol/catalog/summing.go",
 		old: "*count -= r.n", with: "if !PLANTED { *count -= r.n }",
 		tests: []string{"TestASummaryBesideASweepCountsEachRemainingVerdictOnce"},
 	},
@@ -177,7 +177,7 @@ var bugs = []bug{
 		tests: []string{"TestBothSidesOfAForkMarkTheirKeysAndKeepTheirDisks"},
 	},
 	{
-		name: "expiry-reuses-the-mark", file: "protocol/shard/tombstones.go",
+		name: "expiry-reuses-the-mark", file: "protocol/shard/revive.go",
 		old: "until := cmp.Or(h.replica.Tombstone(key).Until, h.env.Now)", with: "until := cmp.Or(h.replica.Tombstone(key).Until, h.env.Now); if PLANTED { until = 0 }",
 		tests: []string{"TestRandomHandovers", "TestExpiredKeyIsNotJudgedAgain"},
 	},
@@ -594,8 +594,8 @@ var bugs = []bug{
 		tests: []string{"TestWakingLargeSleepersWaitsForNoDisk"},
 	},
 	{
-		name: "sweep-reads-all", file: "protocol/shard/sweep.go",
-		old: "if !t.urgent && h.replica.Indexed()", with: "if !PLANTED && !t.urgent && h.replica.Indexed()",
+		name: "sweep-reads-all", file: "protocol/expiry/sweep.go",
+		old: "if !s.urgent && x.shard.Indexed()", with: "if !PLANTED && !s.urgent && x.shard.Indexed()",
 		tests: []string{"TestASweepReadsOnlyWhatIsDue"},
 	},
 	{
@@ -604,7 +604,7 @@ var bugs = []bug{
 		tests: []string{"TestANewHomeDoesNotWalkAFilterAgain"},
 	},
 	{
-		name: "new-home-walks-tombstones", file: "protocol/shard/tombstones.go",
+		name: "new-home-walks-tombstones", file: "protocol/expiry/tombstones.go",
 		old: "p.planned = true; in.Len() > 0", with: "p.planned = true; !PLANTED && in.Len() > 0",
 		tests: []string{"TestANewHomeDoesNotWalkTheTombstonesAgain"},
 	},

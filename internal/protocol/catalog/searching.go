@@ -1,8 +1,9 @@
-package shard
+package catalog
 
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
@@ -38,12 +39,12 @@ func (s *searching) begin() {
 			s.next = append(s.next, leaf{key: leavesThrough(outcome, latest)})
 		}
 	}
-	for _, l := range s.home.unstoredLeaves() {
+	for _, l := range s.catalog.unstoredLeaves() {
 		s.takeRuns(&l)
 	}
 }
 
-func (s *searching) step() *peerproto.Surveyed {
+func (s *searching) Step() *peerproto.Surveyed {
 	if !s.begun {
 		s.begin()
 	}
@@ -78,20 +79,20 @@ func compareListed(l peerproto.Listed, r request.Rank) int { return l.Compare(r)
 
 // firstOf is a rank that no verdict of a run precedes, and firstIn the same for a leaf and those after it.
 func (s *searching) firstOf(r run) request.Rank {
-	return request.Rank{Time: r.newest, Shard: s.home.Shard, Index: r.last}
+	return request.Rank{Time: r.newest, Shard: s.catalog.shard, Index: r.last}
 }
 
 func (s *searching) firstIn(l *leaf) request.Rank {
-	return request.Rank{Time: l.newest(), Shard: s.home.Shard, Index: math.MaxUint64}
+	return request.Rank{Time: l.newest(), Shard: s.catalog.shard, Index: math.MaxUint64}
 }
 
 // readLeaves goes on through the outcome that may have the newest, until it has some more runs.
 func (s *searching) readLeaves() {
 	from, had, read := s.next[0].key, len(s.runs), 0
 	s.next = s.next[1:]
-	for l := range s.home.storedLeaves(from) {
+	for l := range s.catalog.storedLeaves(from) {
 		if l.newest() < s.floor || len(s.runs) > had+s.limit || read > 0 && s.shouldPause() {
-			s.next = append(s.next, leaf{key: own(l.key)})
+			s.next = append(s.next, leaf{key: strings.Clone(l.key)})
 			return
 		}
 		s.takeRuns(&l)
@@ -102,7 +103,7 @@ func (s *searching) readLeaves() {
 func (s *searching) takeRuns(l *leaf) {
 	for _, runs := range s.admitted(l) {
 		for r := range runsIn(runs) {
-			last := request.Rank{Time: r.oldest, Shard: s.home.Shard, Index: r.first, Place: math.MaxInt}
+			last := request.Rank{Time: r.oldest, Shard: s.catalog.shard, Index: r.first, Place: math.MaxInt}
 			if r.oldest <= s.latest() && s.after.Precedes(last) {
 				i, _ := slices.BinarySearchFunc(s.runs, s.firstOf(r), func(other run, rank request.Rank) int { return rank.Compare(s.firstOf(other)) })
 				s.runs = slices.Insert(s.runs, i, r)
@@ -135,5 +136,5 @@ func (s *searching) answer(sure int, unseen int64) *peerproto.Surveyed {
 	if n < len(s.found) {
 		unseen = max(unseen, s.found[n].Time)
 	}
-	return &peerproto.Surveyed{Listed: s.found[:n], More: unseen >= s.Since, Newest: max(unseen, 0), Through: s.home.replica.LastVerdict}
+	return &peerproto.Surveyed{Listed: s.found[:n], More: unseen >= s.Since, Newest: max(unseen, 0), Through: s.catalog.log.NewestBatch()}
 }

@@ -1,7 +1,8 @@
-package shard
+package catalog
 
 import (
 	"slices"
+	"strings"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/request"
@@ -34,20 +35,20 @@ type hourOfGroup struct {
 	counts [minutesPerHour]int64
 }
 
-func (s *summing) step() *peerproto.Surveyed {
+func (s *summing) Step() *peerproto.Surveyed {
 	var unstored []leaf
 	if int(s.outcome) < verdict.NumOutcomes {
-		unstored = s.home.timeline.gone.leaves(0)
+		unstored = s.catalog.timeline.gone.leaves(0)
 		for i := range unstored {
 			unstored[i].gone = true
 		}
-		unstored = append(unstored, s.home.unstoredLeaves()...)
+		unstored = append(unstored, s.catalog.unstoredLeaves()...)
 		sortLeaves(unstored)
 	}
 	for {
 		switch last := len(s.unsure) - 1; {
 		case s.result.TooLarge, last < 0 && int(s.outcome) == verdict.NumOutcomes:
-			s.result.Horizon = s.home.horizon(s.Entity)
+			s.result.Horizon = s.catalog.horizon(s.Entity)
 			return &peerproto.Surveyed{Summary: s.result.Append(nil)}
 		case last >= 0:
 			s.scan(s.unsure[last], s.countOne)
@@ -75,8 +76,8 @@ func (s *summing) countHours(unstored []leaf) {
 			}
 		}
 	}
-	replaced, next, counted := s.home.unappliedLeaves(), "", false
-	for l := range s.home.storedLeaves(s.from) {
+	replaced, next, counted := s.catalog.unappliedLeaves(), "", false
+	for l := range s.catalog.storedLeaves(s.from) {
 		if l.newest() < s.Since {
 			break
 		}
@@ -139,7 +140,7 @@ func (s *summing) groupOf(facets *request.Facets) *hourOfGroup {
 		if s.groups == nil {
 			s.groups = map[string]*hourOfGroup{}
 		}
-		g = &hourOfGroup{facets: own(name)}
+		g = &hourOfGroup{facets: strings.Clone(name)}
 		s.groups[g.facets] = g
 	}
 	if !g.inUse {

@@ -1,4 +1,4 @@
-package shard
+package catalog
 
 import (
 	"iter"
@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/protocol/chore"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -17,8 +18,7 @@ const (
 	// A sheet is logged once it has sheetBatches, or else sheetBytes of facets, or sheetRuns of both runs and batches.
 	sheetBatches, sheetBytes, sheetRuns = 1024, 1 << 20, 128
 
-	// findPerTick is the work that a tick allows for timelines and their readers. Decoding a run counts as one.
-	findPerTick                       = 1 << 20
+	// Decoding a run counts as one step of the budget.
 	seriesCost, verdictCost, seekCost = 8, 16, 1024
 )
 
@@ -33,102 +33,86 @@ type timeline struct {
 	open    sheet
 	batches int
 	through uint64
-	current bool // open reaches the newest batch, as the catalog's already does, and publish keeps it so
+	current bool // open reaches the newest batch, as the open block already does, and Add keeps it so
 
 	// unapplied has the leaves that entries up to editedAt write or delete.
 	unapplied []leaf
 	editedAt  uint64
 
 	removals
-	finders []*finder
-}
-
-// tendTimeline is the chore of the catalog and the timeline.
-func (h *home) tendTimeline() {
-	switch t := &h.timeline; {
-	case !t.current && (h.replica.Applied() < h.catalog.inherited || h.full()):
-	case !h.catalog.current:
-		h.readCatalog()
-	case !t.current:
-		h.readTimeline()
-	case h.maySubtract():
-		h.subtractRemovals()
-	case len(t.finders) > 0:
-		h.goOnFinding()
-	}
 }
 
 // readTimeline reads some of the batches that no leaf describes.
-func (h *home) readTimeline() {
-	t := &h.timeline
+func (c *Catalog) readTimeline() {
+	t := &c.timeline
 	if !t.loaded {
-		t.loaded, t.sheeted = true, new(codec.NewReader(h.replica.CatalogRecord(sheetedKey))).Uint()
+		t.loaded, t.sheeted = true, new(codec.NewReader(c.log.CatalogRecord(sheetedKey))).Uint()
 		t.through = t.sheeted
-		h.loadRemovals()
+		c.loadRemovals()
 	}
-	h.set.findBudget -= seekCost
+	c.budget.Spend(seekCost)
 	t.current = true
-	for b := range h.replica.Batches(t.through) {
+	for b := range c.log.Batches(t.through) {
 		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 			t.open.add(b.Index, &v, true)
-			h.set.findBudget -= verdictCost
+			c.budget.Spend(verdictCost)
 		}
 		t.batches, t.through = t.batches+1, b.Index
-		if t.isFull() || h.set.findBudget <= 0 || t.batches%stepsPerCheck == 0 && h.set.sliceOver() {
+		if t.isFull() || *c.budget.Left <= 0 || t.batches%chore.StepsPerCheck == 0 && c.budget.SliceOver() {
 			t.current = false
 			break
 		}
 	}
-	h.closeFullSheet()
+	c.closeFullSheet()
 }
 
 func (t *timeline) isFull() bool {
 	return t.batches >= sheetBatches || t.open.bytes >= sheetBytes || min(t.batches, t.open.runs) >= sheetRuns
 }
 
-func (h *home) closeFullSheet() {
-	if h.timeline.isFull() && !h.full() {
-		h.closeSheet()
+func (c *Catalog) closeFullSheet() {
+	if c.timeline.isFull() && !c.log.Full() {
+		c.closeSheet()
 	}
 }
 
-func (h *home) closeSheet() {
-	t := &h.timeline
+func (c *Catalog) closeSheet() {
+	t := &c.timeline
 	leaves := t.open.leaves(t.sheeted)
 	t.sheeted, t.open, t.batches = t.through, sheet{}, 0
-	h.editLeaves(leaves, replica.Edits{}.Set(sheetedKey, codec.Uint(nil, t.sheeted)))
+	c.editLeaves(leaves, replica.Edits{}.Set(sheetedKey, codec.Uint(nil, t.sheeted)))
 }
 
 // editLeaves logs some leaves, and further edits, in one entry.
-func (h *home) editLeaves(leaves []leaf, edits replica.Edits) {
+func (c *Catalog) editLeaves(leaves []leaf, edits replica.Edits) {
 	for _, l := range leaves {
 		edits = edits.Set(l.key, l.value)
 	}
-	h.timeline.unapplied = append(h.unappliedLeaves(), leaves...)
-	h.editCatalog(edits)
-	h.timeline.editedAt = h.replica.End()
+	c.timeline.unapplied = append(c.unappliedLeaves(), leaves...)
+	edit(c.log, edits)
+	c.timeline.editedAt = c.log.End()
 }
 
-func (h *home) unappliedLeaves() []leaf {
-	if t := &h.timeline; h.replica.Applied() >= t.editedAt {
+func (c *Catalog) unappliedLeaves() []leaf {
+	if t := &c.timeline; c.log.Applied() >= t.editedAt {
 		t.unapplied = nil
 	}
-	return h.timeline.unapplied
+	return c.timeline.unapplied
 }
 
 // unstoredLeaves returns those that the tables may lack, or have in an older form.
-func (h *home) unstoredLeaves() []leaf {
-	return slices.Concat(h.unappliedLeaves(), h.timeline.open.leaves(h.timeline.sheeted))
+func (c *Catalog) unstoredLeaves() []leaf {
+	return slices.Concat(c.unappliedLeaves(), c.timeline.open.leaves(c.timeline.sheeted))
 }
 
 // storedLeaves yields those of one outcome from a key on, under the terms of replica.Monitors.
-func (h *home) storedLeaves(from string) iter.Seq[leaf] {
+func (c *Catalog) storedLeaves(from string) iter.Seq[leaf] {
 	return func(yield func(leaf) bool) {
-		if h.timeline.sheeted == 0 {
+		if c.timeline.sheeted == 0 {
 			return
 		}
-		h.set.findBudget -= seekCost
-		for key, value := range h.replica.CatalogRecords("", from) {
+		c.budget.Spend(seekCost)
+		for key, value := range c.log.CatalogRecords("", from) {
 			if !strings.HasPrefix(key, from[:len(leavesPrefix)+1]) || !yield(leaf{key: key, value: value}) {
 				return
 			}

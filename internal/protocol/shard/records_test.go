@@ -33,9 +33,10 @@ func declaredKeys(t *testing.T, dir string, keys map[string]string) {
 
 func TestNoKeyOfTheCatalogBeginsWithAnother(t *testing.T) {
 	keys := map[string]string{}
-	declaredKeys(t, ".", keys)
-	declaredKeys(t, "../replica", keys)
-	if keys["reignKey"] != reignKey || keys["seenRevisionKey"] != seenRevisionKey || keys["keptPrefix"] == "" {
+	for _, dir := range []string{".", "../replica", "../catalog", "../expiry"} {
+		declaredKeys(t, dir, keys)
+	}
+	if keys["reignKey"] != reignKey || keys["seenRevisionKey"] != seenRevisionKey || keys["keptPrefix"] == "" || keys["totalsKey"] == "" || keys["sweptKey"] == "" {
 		t.Fatalf("some keys are missing from %q", keys)
 	}
 	for name, key := range keys {

@@ -1,4 +1,4 @@
-package shard
+package catalog
 
 import (
 	"maps"
@@ -13,7 +13,7 @@ import (
 const horizonPrefix = "Z"
 
 // raiseHorizons is due before the entries that delete the verdicts of a sheet.
-func (h *home) raiseHorizons(gone *sheet) {
+func (c *Catalog) raiseHorizons(gone *sheet) {
 	minutes := map[string]int64{}
 	for _, s := range gone.series {
 		entity := request.ReadFacets(s.facets).Entity
@@ -22,15 +22,15 @@ func (h *home) raiseHorizons(gone *sheet) {
 		}
 	}
 	for _, entity := range slices.Sorted(maps.Keys(minutes)) {
-		if key := horizonPrefix + entity; minutes[entity] > readHorizon(h.replica.CatalogRecord(key)) {
-			h.editCatalog(replica.Edits{}.Set(key, codec.Uint(nil, minutes[entity])))
+		if key := horizonPrefix + entity; minutes[entity] > readHorizon(c.log.CatalogRecord(key)) {
+			edit(c.log, replica.Edits{}.Set(key, codec.Uint(nil, minutes[entity])))
 		}
 	}
 }
 
 // horizon returns the minute from which no verdict of an entity has expired, or of any if that is "".
-func (h *home) horizon(entity string) (minute int64) {
-	for name, record := range h.replica.CatalogRecords(horizonPrefix, "") {
+func (c *Catalog) horizon(entity string) (minute int64) {
+	for name, record := range c.log.CatalogRecords(horizonPrefix, "") {
 		if entity == "" || name == entity {
 			minute = max(minute, readHorizon(record))
 		}

@@ -1,4 +1,4 @@
-package shard
+package catalog
 
 import (
 	"cmp"
@@ -7,11 +7,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/chore"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -92,12 +94,12 @@ func spanEdits(b *block) (edits replica.Edits) {
 
 // spansAfter returns the first n spans, in the order of their beginnings, in which batches after an index may have
 // one of these outcomes. They may overlap. It reads them in one go, since a seek back to the catalog is costly.
-func (h *home) spansAfter(index uint64, outcomes verdict.Outcomes, n int) []span {
+func (c *Catalog) spansAfter(index uint64, outcomes verdict.Outcomes, n int) []span {
 	if outcomes.Has(verdict.Satisfied) {
 		return []span{{index + 1, math.MaxUint64}}
 	}
-	c := h.loadCatalog()
-	spans, openIsNext := []span{h.unspanned()}, h.spanned() == c.closed
+	c.load()
+	spans, openIsNext := []span{c.unspanned()}, c.spannedThrough() == c.closed
 	if openIsNext {
 		spans[0].first = c.open.through + 1
 	}
@@ -111,11 +113,11 @@ func (h *home) spansAfter(index uint64, outcomes verdict.Outcomes, n int) []span
 		if index >= c.spanned || !slices.ContainsFunc(c.totals, func(t tally) bool { return t.Outcome == outcome }) {
 			continue
 		}
-		if !h.isFarBehind(index) { // the catalog has rows in all of the store's files, and these few batches lie in the newest
+		if !c.isFarBehind(index) { // the catalog has rows in all of the store's files, and these few batches lie in the newest
 			return []span{{index + 1, math.MaxUint64}}
 		}
 		enough := len(spans) + n
-		for _, value := range h.replica.CatalogRecords(listOf(outcome), sortable(index+1)) {
+		for _, value := range c.log.CatalogRecords(listOf(outcome), sortable(index+1)) {
 			spans = appendPlaces(spans, value, index)
 			if len(spans) >= enough {
 				break
@@ -128,15 +130,15 @@ func (h *home) spansAfter(index uint64, outcomes verdict.Outcomes, n int) []span
 }
 
 // batchesIn yields the batches of a span, under the terms of replica.Monitors.
-func (h *home) batchesIn(s span) iter.Seq[replica.Batch] {
+func (c *Catalog) batchesIn(s span) iter.Seq[replica.Batch] {
 	return func(yield func(replica.Batch) bool) {
 		if s.first == s.last { // a lookup reads one of the store's files, and a scan all of them
-			if b := h.replica.Batch(s.first); len(b.Verdicts) > 0 {
+			if b := c.log.Batch(s.first); len(b.Verdicts) > 0 {
 				yield(b)
 			}
 			return
 		}
-		for b := range h.replica.Batches(s.first - 1) {
+		for b := range c.log.Batches(s.first - 1) {
 			if b.Index > s.last || !yield(b) || b.Index == s.last {
 				return
 			}
@@ -163,50 +165,50 @@ func (p *spanWalk) takes(s span, period time.Duration) bool {
 	return rand.NewPCG(s.last, uint64(p.at)).Uint64()%uint64(1+periods) == 0
 }
 
-// pruneSpans takes the walk a little further, if one is due.
-func (h *home) pruneSpans() {
+// Prune takes the walk a little further, if one is due. A walk begins once in a period, and not during a sweep.
+func (c *Catalog) Prune(budget chore.Budget, period time.Duration, sweeping bool) {
 	const spansAtOnce = 16
-	p, budget := &h.catalog.walk, &h.set.sweepBudget
-	if !h.catalog.current || p.from == "" && (h.env.Now < p.at || h.timers.sweeping || p.purged == h.replica.Purged && !p.sampled) || h.full() {
+	p := &c.walk
+	if !c.current || p.from == "" && (c.env.Now < p.at || sweeping || p.purged == c.log.NewestExpired() && !p.sampled) || c.log.Full() {
 		return
 	}
 	if p.from == "" {
-		*p = spanWalk{at: h.env.Now + h.set.sweepPeriod(), purged: h.replica.Purged, sampled: p.purged != h.replica.Purged}
+		*p = spanWalk{at: c.env.Now + period, purged: c.log.NewestExpired(), sampled: p.purged != c.log.NewestExpired()}
 	}
 	var keys []string
 	var spans []span
 	from := p.from
 	p.from = ""
-	*budget -= sweepOverhead
-	for key, value := range h.replica.CatalogRecords(spansPrefix, from) {
-		*budget--
-		if *budget < overdraft || len(keys) == spansAtOnce {
-			p.from = own(key)
+	budget.Spend(chore.Overhead)
+	for key, value := range c.log.CatalogRecords(spansPrefix, from) {
+		budget.Spend(1)
+		if budget.Overdrawn() || len(keys) == spansAtOnce {
+			p.from = strings.Clone(key)
 			break
 		}
-		if s := readSpan(value); p.takes(s, h.set.sweepPeriod()) {
-			keys, spans = append(keys, own(key)), append(spans, s)
+		if s := readSpan(value); p.takes(s, period) {
+			keys, spans = append(keys, strings.Clone(key)), append(spans, s)
 		}
 	}
 	var edits replica.Edits
 	for i, key := range keys {
-		if i > 0 && h.set.sliceOver() {
+		if i > 0 && budget.SliceOver() {
 			p.from = key
 			break
 		}
-		*budget -= routineLook * replica.LookupCost
+		budget.Spend(chore.RoutineLook * replica.LookupCost)
 		in := codec.NewReader([]byte(key[1:]))
-		if !h.spanHas(spans[i], peerproto.ReadRuleOutcome(&in).Filter()) {
+		if !c.spanHas(spans[i], peerproto.ReadRuleOutcome(&in).Filter()) {
 			edits = edits.Set(spansPrefix+key, nil)
 		}
 	}
 	if len(edits) > 0 {
-		h.editCatalog(edits)
+		edit(c.log, edits)
 	}
 }
 
-func (h *home) spanHas(s span, f request.Filter) bool {
-	for b := range h.batchesIn(s) {
+func (c *Catalog) spanHas(s span, f request.Filter) bool {
+	for b := range c.batchesIn(s) {
 		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 			if f.Matches(&v) {
 				return true

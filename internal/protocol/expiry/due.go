@@ -1,10 +1,11 @@
-package shard
+package expiry
 
 import (
 	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/protocol/chore"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -34,9 +35,9 @@ type dueMonitor struct {
 }
 
 // walkDue takes the walk a little further, and reports whether it has ended.
-func (h *home) walkDue(w *dueWalk) (done bool) {
+func (x *Expiry) walkDue(w *dueWalk, budget chore.Budget, visit Visit) (done bool) {
 	if len(w.found) > 0 {
-		h.attendFetched(w)
+		x.visitFetched(w, budget, visit)
 		return false
 	}
 	if w.cursor == "" {
@@ -44,24 +45,24 @@ func (h *home) walkDue(w *dueWalk) (done bool) {
 	}
 	if w.read == nil {
 		w.rows = min(max(leastDueRows, 4*w.rows), mostDueRows)
-		w.read = h.replica.FetchRows(w.cursor, w.rows)
+		w.read = x.shard.FetchRows(w.cursor, w.rows)
 	}
 	if w.read.Done {
-		h.set.sweepBudget -= sweepOverhead + len(w.read.Found)
-		h.takeRows(w)
+		budget.Spend(chore.Overhead + len(w.read.Found))
+		x.takeRows(w)
 	}
 	return false
 }
 
-func (h *home) takeRows(w *dueWalk) {
+func (x *Expiry) takeRows(w *dueWalk) {
 	read, skipTo := w.read, ""
 	for _, row := range read.Found {
 		if row < skipTo {
 			continue
 		}
 		switch q := replica.ReadQueued(row); {
-		case q.Queue == replica.CutQueue && !h.isSheddingTurn(q.Name()):
-		case q.Queue == replica.CutQueue || h.mayBeDue(w, &q):
+		case q.Queue == replica.CutQueue && !x.shard.Sheds(q.Name()):
+		case q.Queue == replica.CutQueue || x.mayBeDue(w, &q):
 			w.found = append(w.found, dueMonitor{key: q.Name()})
 		default:
 			skipTo = q.NextLine()
@@ -74,8 +75,8 @@ func (h *home) takeRows(w *dueWalk) {
 }
 
 // mayBeDue reports whether a row's monitor is worth reading. An entity with a long retention has a turn only in some of the sweeps that a shorter one calls for.
-func (h *home) mayBeDue(w *dueWalk, q *replica.Queued) bool {
-	timeouts, now, t := h.env.View.TimeoutsOfKey(q.Name()), h.env.Now, h.timers
+func (x *Expiry) mayBeDue(w *dueWalk, q *replica.Queued) bool {
+	timeouts, now, s := x.env.View.TimeoutsOfKey(q.Name()), x.env.Now, &x.sweep
 	retention := timeouts.Retain
 	if q.Queue == replica.IdleQueue {
 		retention = timeouts.RetainIdle
@@ -84,54 +85,51 @@ func (h *home) mayBeDue(w *dueWalk, q *replica.Queued) bool {
 		return false
 	}
 	if q.Line != w.line {
-		if last, swept := t.linesSwept[q.Line]; swept && last <= now && now-last < sweepPeriodFor(min(timeouts.Retain, timeouts.RetainIdle))-h.set.sweepPeriod() {
+		if last, swept := s.linesSwept[q.Line]; swept && last <= now && now-last < sweepPeriodFor(min(timeouts.Retain, timeouts.RetainIdle))-SweepPeriod(x.env.View) {
 			return false
 		}
-		if t.linesSwept == nil {
-			t.linesSwept = map[string]time.Duration{}
+		if s.linesSwept == nil {
+			s.linesSwept = map[string]time.Duration{}
 		}
-		w.line, t.linesSwept[q.Line] = q.Line, now
+		w.line, s.linesSwept[q.Line] = q.Line, now
 	}
 	return true
 }
 
-// attendFetched deals with the monitors that are in memory by now.
-func (h *home) attendFetched(w *dueWalk) {
-	var expired []expiry
-	for i := 0; i < min(len(w.found), fetchedAhead) && len(expired) < expiriesPerWalk; i++ {
+// visitFetched visits the monitors that are in memory by now.
+func (x *Expiry) visitFetched(w *dueWalk, budget chore.Budget, visit Visit) {
+	for i, more := 0, true; i < min(len(w.found), fetchedAhead) && more; i++ {
 		m := &w.found[i]
-		if !h.fetchDue(m) {
+		if !x.fetchDue(m) {
 			continue
 		}
-		h.set.sweepBudget -= routineLook
-		rec := h.replica.Committed(m.key)
-		if !h.pastRetention(m.key, &rec) {
+		budget.Spend(chore.RoutineLook)
+		rec := x.shard.Committed(m.key)
+		if !x.PastRetention(m.key, &rec) {
 			w.early++
 		}
-		expired = h.attend(m.key, &rec, &h.set.sweepBudget, expired)
-		h.planShedding(m.key, &rec)
+		more = visit(m.key, &rec)
 		m.key = ""
 	}
 	w.found = slices.DeleteFunc(w.found, func(m dueMonitor) bool { return m.key == "" })
-	h.expireAll(expired)
 }
 
 // fetchDue reports whether all that a monitor's expiry would read has been fetched.
-func (h *home) fetchDue(m *dueMonitor) bool {
+func (x *Expiry) fetchDue(m *dueMonitor) bool {
 	if m.fetched == 0 {
-		if h.replica.Fetch(m.key) != 0 {
+		if x.shard.Fetch(m.key) != 0 {
 			return false
 		}
-		if rec := h.replica.Committed(m.key); h.pastRetention(m.key, &rec) {
+		if rec := x.shard.Committed(m.key); x.PastRetention(m.key, &rec) {
 			m.batch = rec.LastVerdict
 		}
 		m.fetched++
 	}
 	for ; m.batch != 0 && m.fetched <= fetchedBatches; m.fetched++ {
-		if h.replica.FetchBatch(m.batch) != 0 {
+		if x.shard.FetchBatch(m.batch) != 0 {
 			return false
 		}
-		m.batch = h.replica.Batch(m.batch).Previous
+		m.batch = x.shard.Batch(m.batch).Previous
 	}
 	return true
 }

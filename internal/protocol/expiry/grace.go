@@ -1,4 +1,4 @@
-package shard
+package expiry
 
 import (
 	"time"
@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// expiryGrace lets the senders that were refused during an outage try again before a monitor expires.
-	expiryGrace = 2 * limits.RefusedLease
+	// graceLength lets the senders that were refused during an outage try again before a monitor expires.
+	graceLength = 2 * limits.RefusedLease
 	// graceEvery bounds how often takeovers within one epoch bring that back.
 	graceEvery = 10 * time.Second
 )
@@ -27,18 +27,18 @@ type grace struct {
 // begin is for a new home.
 func (g *grace) begin(epoch uint64, now, served time.Duration) {
 	if g.epoch != epoch || now >= g.until+graceEvery {
-		g.epoch, g.until = epoch, now+expiryGrace
+		g.epoch, g.until = epoch, now+graceLength
 	}
 	g.counted = served
 }
 
 // renew begins the grace again.
-func (g *grace) renew(now, served time.Duration) { g.until, g.counted = now+expiryGrace, served }
+func (g *grace) renew(now, served time.Duration) { g.until, g.counted = now+graceLength, served }
 
 // count notes that hosts could commit since the last call.
 func (g *grace) count(now, served time.Duration) {
 	g.served, g.counted = g.served+served-g.counted, served
-	if g.served >= expiryGrace || g.next == 0 {
+	if g.served >= graceLength || g.next == 0 {
 		g.cleared, g.next, g.served = g.next, now, 0
 	}
 }
@@ -59,4 +59,4 @@ func (g *grace) nextLook(now time.Duration) time.Duration {
 }
 
 // unbrokenSince reports whether the shard has been served here without a break since a time.
-func (g *grace) unbrokenSince(t time.Duration) bool { return t >= g.until-expiryGrace }
+func (g *grace) unbrokenSince(t time.Duration) bool { return t >= g.until-graceLength }

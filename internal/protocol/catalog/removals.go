@@ -1,9 +1,10 @@
-package shard
+package catalog
 
 import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/protocol/env"
@@ -18,9 +19,10 @@ const (
 	subtractAt, mostGone = 1024, 4096
 	// hoursAtOnce is how many hours' leaves one entry rewrites.
 	hoursAtOnce = 16
-	// A group of several entries deletes at most so many.
-	monitorsInGroup, batchesInGroup = 16, 256
 )
+
+// BatchesInGroup is the most that a group of several entries may delete.
+const BatchesInGroup = 256
 
 // removals is the verdicts that have expired, and are still in the leaves. The first of a group of entries that delete batches
 // stores the runs of all. Monitors expire in the order of their keys, so to rewrite a leaf for each would cost far more.
@@ -37,10 +39,10 @@ type deletion struct {
 }
 
 // loadRemovals is for a new home. The log may have ended inside the last group, whose record then names batches that are still there.
-func (h *home) loadRemovals() {
-	t := &h.timeline
+func (c *Catalog) loadRemovals() {
+	t := &c.timeline
 	var last []byte
-	for _, value := range h.replica.CatalogRecords(removalsPrefix, "") {
+	for _, value := range c.log.CatalogRecords(removalsPrefix, "") {
 		if last != nil {
 			t.gone.addEncoded(last)
 			t.records++
@@ -50,27 +52,27 @@ func (h *home) loadRemovals() {
 	if last == nil {
 		return
 	}
-	deleted := h.withoutStored(last)
+	deleted := c.withoutStored(last)
 	edits := replica.Edits{}.Set(removalKey(t.records), nil)
 	if len(deleted) > 0 {
 		edits = t.store(nil, deleted)
 	}
 	if !bytes.Equal(deleted, last) {
-		h.editCatalog(edits)
+		edit(c.log, edits)
 	}
 }
 
 // withoutStored leaves out of a record the batches that the tables have. One with too many for a group was stored with their deletion.
-func (h *home) withoutStored(record []byte) []byte {
+func (c *Catalog) withoutStored(record []byte) []byte {
 	var gone sheet
 	gone.addEncoded(record)
 	stored := map[uint64]bool{}
 	for _, of := range gone.series {
 		for i, r := range of.runs {
-			if _, known := stored[r.first]; !known && len(stored) == batchesInGroup {
+			if _, known := stored[r.first]; !known && len(stored) == BatchesInGroup {
 				return record
 			} else if !known {
-				stored[r.first] = len(h.replica.Batch(r.first).Verdicts) > 0
+				stored[r.first] = len(c.log.Batch(r.first).Verdicts) > 0
 			}
 			if stored[r.first] {
 				of.runs[i].n = 0
@@ -80,51 +82,64 @@ func (h *home) withoutStored(record []byte) []byte {
 	return encodeSeries(gone.series)
 }
 
-// mayRemove reports whether the timeline is ready for batches to be deleted.
-func (h *home) mayRemove() bool { return h.timeline.current && h.timeline.gone.runs < mostGone }
+// MayDelete reports whether the catalog is Current, and has room for more deletions.
+func (c *Catalog) MayDelete() bool { return c.timeline.current && c.timeline.gone.runs < mostGone }
 
-// isDeleting reports whether the tables may still have batches of a monitor that the log has deleted. They must not be removed twice.
-func (h *home) isDeleting(key string) bool {
-	t := &h.timeline
-	for len(t.deleting) > 0 && t.deleting[0].index <= h.replica.Applied() {
+// IsDeleting reports whether the tables may still have batches of a monitor that the log has deleted. They must not be removed twice.
+func (c *Catalog) IsDeleting(key string) bool {
+	t := &c.timeline
+	for len(t.deleting) > 0 && t.deleting[0].index <= c.log.Applied() {
 		t.deleting = t.deleting[1:]
 	}
 	return slices.ContainsFunc(t.deleting, func(d deletion) bool { return d.key == key })
 }
 
-// deletions is a group of entries that delete the batches which gone describes.
-type deletions struct {
-	keys    []string
-	entries []replica.Entry
+// DeletedAt returns the key whose batches the entry at an index deletes, if it is being applied, or else "".
+func (c *Catalog) DeletedAt(index uint64) string {
+	for _, d := range c.timeline.deleting {
+		if d.index == index {
+			return d.key
+		}
+	}
+	return ""
+}
+
+// Deletions is a group of entries, and the batches that they delete.
+type Deletions struct {
+	Keys    []string
+	Entries []replica.Entry
 	newest  newestByOutcome
 	gone    sheet
 }
 
-func (d *deletions) add(key string, e *replica.Entry, newest newestByOutcome) {
-	d.keys, d.entries = append(d.keys, key), append(d.entries, *e)
-	for outcome, index := range newest {
-		d.newest[outcome] = max(d.newest[outcome], index)
-	}
+// AddBatch notes a batch that one of the entries deletes.
+func (d *Deletions) AddBatch(b replica.Batch) {
+	d.newest.add(b)
+	d.gone.addApart(b)
 }
 
-// proposeDeletion proposes a group of one.
-func (h *home) proposeDeletion(key string, e *replica.Entry, newest newestByOutcome, gone *sheet) {
-	h.proposeDeletions(&deletions{[]string{key}, []replica.Entry{*e}, newest, *gone})
+// AddEntry adds the entry of a key.
+func (d *Deletions) AddEntry(key string, e *replica.Entry) {
+	d.Keys, d.Entries = append(d.Keys, key), append(d.Entries, *e)
 }
 
-func (h *home) proposeDeletions(d *deletions) {
-	t := &h.timeline
-	invariant.Check(t.current && h.catalog.current, "verdicts are counted before they are deleted")
-	if h.recordExpiry(d.newest); slices.Max(d.newest[:]) > t.sheeted {
-		h.closeSheet()
+// Runs is the size of the batches' description, which the first entry carries.
+func (d *Deletions) Runs() int { return d.gone.runs }
+
+// Delete logs a group. Batches are deleted in no other way.
+func (c *Catalog) Delete(d *Deletions) {
+	t := &c.timeline
+	invariant.Check(t.current && c.current, "verdicts are counted before they are deleted")
+	if c.recordExpiry(d.newest); slices.Max(d.newest[:]) > t.sheeted {
+		c.closeSheet()
 	}
 	if d.gone.runs > 0 {
-		h.raiseHorizons(&d.gone)
-		d.entries[0].Edits = t.store(nil, encodeSeries(d.gone.series))
+		c.raiseHorizons(&d.gone)
+		d.Entries[0].Edits = t.store(nil, encodeSeries(d.gone.series))
 	}
-	for i, key := range d.keys {
-		h.propose(&d.entries[i])
-		t.deleting = append(t.deleting, deletion{key, h.replica.End()})
+	for i, key := range d.Keys {
+		c.log.Log(&d.Entries[i])
+		t.deleting = append(t.deleting, deletion{key, c.log.End()})
 	}
 }
 
@@ -136,23 +151,23 @@ func (r *removals) store(edits replica.Edits, value []byte) replica.Edits {
 
 func removalKey(number int) string { return removalsPrefix + sortable(uint64(number))[4:] }
 
-func (h *home) maySubtract() bool {
-	t := &h.timeline
-	due := t.gone.runs >= subtractAt || t.gone.runs > 0 && !h.timers.sweeping && len(h.sheddings) == 0
-	return due && len(h.unappliedLeaves()) == 0 && !h.full()
+func (c *Catalog) maySubtract(moreToGo bool) bool {
+	t := &c.timeline
+	due := t.gone.runs >= subtractAt || t.gone.runs > 0 && !moreToGo
+	return due && len(c.unappliedLeaves()) == 0 && !c.log.Full()
 }
 
 // subtractRemovals takes some of them out of the leaves, and stores the rest anew.
-func (h *home) subtractRemovals() {
-	t, s := &h.timeline, subtraction{}
+func (c *Catalog) subtractRemovals() {
+	t, s := &c.timeline, subtraction{}
 	var left []byte
 	for i, gone := range t.gone.leaves(0) {
 		if i < hoursAtOnce && s.bytes < env.PortionBytes {
-			gone.value = s.fromHour(h, gone)
+			gone.value = s.fromHour(c, gone)
 		}
 		left = append(left, gone.value...)
 	}
-	h.set.findBudget -= seekCost + t.gone.runs
+	c.budget.Spend(seekCost + t.gone.runs)
 	var edits replica.Edits
 	records := t.records
 	if t.gone, t.records = (sheet{}), 0; len(left) > 0 {
@@ -161,7 +176,7 @@ func (h *home) subtractRemovals() {
 	for number := t.records; number < records; number++ {
 		edits = edits.Set(removalKey(number), nil)
 	}
-	h.editLeaves(s.changed, edits)
+	c.editLeaves(s.changed, edits)
 }
 
 type subtraction struct {
@@ -170,20 +185,20 @@ type subtraction struct {
 }
 
 // fromHour subtracts a leaf of removals from the stored leaves of its hour. It returns those for which the entry has no room.
-func (s *subtraction) fromHour(h *home, removed leaf) (left []byte) {
+func (s *subtraction) fromHour(c *Catalog, removed leaf) (left []byte) {
 	var gone sheet
 	gone.addEncoded(removed.value)
 	for _, of := range gone.series {
 		slices.SortFunc(of.runs, func(a, b run) int { return cmp.Compare(a.first, b.first) })
 	}
-	for l := range h.storedLeaves(leavesThrough(removed.outcome(), removed.newest())) {
+	for l := range c.storedLeaves(leavesThrough(removed.outcome(), removed.newest())) {
 		if s.bytes >= env.PortionBytes {
 			return encodeSeries(gone.series)
 		}
 		var stored sheet
 		stored.addEncoded(l.value)
-		if h.set.findBudget -= len(l.value); stored.subtract(&gone) {
-			s.changed, s.bytes = append(s.changed, leaf{key: own(l.key), value: encodeSeries(stored.series)}), s.bytes+len(l.value)
+		if c.budget.Spend(len(l.value)); stored.subtract(&gone) {
+			s.changed, s.bytes = append(s.changed, leaf{key: strings.Clone(l.key), value: encodeSeries(stored.series)}), s.bytes+len(l.value)
 		}
 		if gone.runs == 0 {
 			break

@@ -1,4 +1,4 @@
-package shard
+package catalog
 
 import (
 	"cmp"
@@ -17,8 +17,8 @@ type tally struct {
 	newest time.Duration
 }
 
-// tallies are sorted by their kind, since there can be thousands.
-type tallies []tally
+// Tallies are sorted by their kind, since there can be thousands.
+type Tallies []tally
 
 func compareKinds(a, b request.RuleOutcome) int {
 	if c := strings.Compare(a.Entity, b.Entity); c != 0 {
@@ -27,23 +27,23 @@ func compareKinds(a, b request.RuleOutcome) int {
 	return cmp.Or(strings.Compare(a.Rule, b.Rule), cmp.Compare(a.Class(), b.Class()))
 }
 
-func (ts tallies) sort() {
+func (ts Tallies) sort() {
 	slices.SortFunc(ts, func(a, b tally) int { return compareKinds(a.RuleOutcome, b.RuleOutcome) })
 }
 
 // of returns the tally of a kind, which it adds if need be.
-func (ts *tallies) of(kind request.RuleOutcome) *tally {
+func (ts *Tallies) of(kind request.RuleOutcome) *tally {
 	i, found := slices.BinarySearchFunc(*ts, kind, func(t tally, k request.RuleOutcome) int { return compareKinds(t.RuleOutcome, k) })
 	if !found {
-		kind.Entity, kind.Rule = own(kind.Entity), own(kind.Rule)
+		kind.Entity, kind.Rule = strings.Clone(kind.Entity), strings.Clone(kind.Rule)
 		*ts = slices.Insert(*ts, i, tally{Count: peerproto.Count{RuleOutcome: kind}})
 	}
 	return &(*ts)[i]
 }
 
-// plus returns the sums of both, in new memory.
-func (ts tallies) plus(more tallies) tallies {
-	sums := make(tallies, 0, max(len(ts), len(more)))
+// Plus returns the sums of both, in new memory.
+func (ts Tallies) Plus(more Tallies) Tallies {
+	sums := make(Tallies, 0, max(len(ts), len(more)))
 	for len(ts) > 0 && len(more) > 0 {
 		switch order := compareKinds(ts[0].RuleOutcome, more[0].RuleOutcome); {
 		case order < 0:
@@ -59,7 +59,8 @@ func (ts tallies) plus(more tallies) tallies {
 	return append(append(sums, ts...), more...)
 }
 
-func (ts tallies) counts() []peerproto.Count {
+// Counts returns them as they are sent.
+func (ts Tallies) Counts() []peerproto.Count {
 	counts := make([]peerproto.Count, len(ts))
 	for i := range ts {
 		counts[i] = ts[i].Count
