@@ -29,6 +29,19 @@ func (in *input) extract(inputs Inputs) []byte {
 	return in.path.Extract(whole)
 }
 
+// ReadsNull reports whether the expression reads a null, an empty string or a field of a null input, and nothing that is absent.
+func (x *Expression) ReadsNull(inputs Inputs) (null bool) {
+	for _, in := range x.condition.inputs {
+		switch value := string(in.extract(inputs)); {
+		case value == "null", value == `""`, string(inputs(in.name)) == "null":
+			null = true
+		case value == "":
+			return false
+		}
+	}
+	return null
+}
+
 func (ev *Evaluator) bind(c *Condition, inputs Inputs) {
 	ev.values, ev.Args = ev.values[:0], ev.Args[:0]
 	for i := range c.inputs {

@@ -71,3 +71,15 @@ func Rest(ctx context.Context, d time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// Every does something at once, and then at an interval or when it is asked to, until ctx ends.
+func Every(ctx context.Context, interval time.Duration, sooner <-chan struct{}, do func()) {
+	for tick := time.Tick(interval); ctx.Err() == nil; {
+		do()
+		select {
+		case <-tick:
+		case <-sooner:
+		case <-ctx.Done():
+		}
+	}
+}

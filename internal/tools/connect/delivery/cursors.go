@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -32,6 +33,46 @@ func (s *Sender) Cursors(ctx context.Context, call schema.CursorsCall) (schema.C
 	newer := slices.DeleteFunc(slices.Clone(answer.Cursors), func(c cluster.Cursor) bool { return c.Version <= cluster.FindCursor(r.cursors, c).Version })
 	r.topic, r.cursors = call.Topic, cluster.WithCursors(r.cursors, newer)
 	return answer, err
+}
+
+// ErrSuperseded says that another reader has stored a cursor, or that the cluster has gone back.
+var ErrSuperseded = errors.New("the cluster has another cursor than this connector stored")
+
+// TakeOver returns what a new reader of a part hands to StoreCursors. Its first store stops any earlier reader.
+func TakeOver(known []cluster.Cursor, connector string, part uint32) cluster.Cursor {
+	c := cluster.Cursor{Connector: connector, Partition: part, Reader: rand.Uint32()}
+	c.After = cluster.FindCursor(known, c).Version
+	c.Version = c.After
+	return c
+}
+
+// StoreCursors gives some stored cursors new texts. If any has changed, it returns all that the cluster then has for the topic.
+func (o *Outlet) StoreCursors(ctx context.Context, topic string, texts map[*cluster.Cursor]string) ([]cluster.Cursor, error) {
+	call, changed := schema.CursorsCall{Topic: topic}, []*cluster.Cursor{}
+	for stored, text := range texts {
+		if text != stored.Text {
+			stored.Version++
+			wanted := *stored
+			wanted.Text = text
+			call.Store, changed = append(call.Store, wanted), append(changed, stored)
+		}
+	}
+	if len(changed) == 0 {
+		return nil, nil
+	}
+	o.SyncRejects()
+	answer, err := o.Cursors(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	for i, wanted := range call.Store {
+		if cluster.FindCursor(answer.Cursors, wanted) != wanted {
+			return answer.Cursors, ErrSuperseded
+		}
+		wanted.After = wanted.Version
+		*changed[i] = wanted
+	}
+	return answer.Cursors, nil
 }
 
 // checkCluster notes which cluster the source reads into, and fails while that can't take its events.

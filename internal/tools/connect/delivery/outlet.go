@@ -84,6 +84,11 @@ func (c *Counters) Counter(name, help string) prometheus.Counter {
 	return c.counters[name]
 }
 
+// Breaks is the counter of a source that reads a log.
+func (c *Counters) Breaks() prometheus.Counter {
+	return c.Counter("breaks_total", "Places in a log where any key may lack an event.")
+}
+
 // Gauge does the same for a gauge.
 func (c *Counters) Gauge(name, help string) prometheus.Gauge {
 	if c.gauges[name] == nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/connect/delivery"
 )
 
 const (
@@ -18,8 +18,6 @@ const (
 	// commitTimeout leaves a revocation time for two commits.
 	commitTimeout = rebalanceTimeout * 2 / 5
 )
-
-var errSuperseded = errors.New("the cluster has another cursor than this connector stored")
 
 // commit stores the cursors, and then has the group's offsets show them. It may fail, since that only causes repeats.
 func (m *membership) commit(ctx context.Context, client *kgo.Client) {
@@ -38,7 +36,7 @@ func (m *membership) commit(ctx context.Context, client *kgo.Client) {
 	if err == nil {
 		err = m.commitOffsets(ctx, client, partitions, cursors)
 	}
-	if errors.Is(err, errSuperseded) {
+	if errors.Is(err, delivery.ErrSuperseded) {
 		m.fail(err)
 	} else if err != nil {
 		m.warned.Do(func() { m.out.Log.Warn("offsets were not committed, so some records may be read again", "cause", err) })
@@ -47,32 +45,13 @@ func (m *membership) commit(ctx context.Context, client *kgo.Client) {
 
 // store returns the cursors of some partitions once the cluster has them, and all that it then has, if any has changed.
 func (m *membership) store(ctx context.Context, partitions map[int32]*partition) (map[int32]*cursor, []cluster.Cursor, error) {
-	cursors, call := map[int32]*cursor{}, schema.CursorsCall{Topic: m.topic}
+	cursors, texts := map[int32]*cursor{}, map[*cluster.Cursor]string{}
 	for number, p := range partitions {
 		cursors[number] = p.progress()
-		if text := cursors[number].String(); text != p.stored.Text {
-			p.stored.Version++
-			wanted := p.stored
-			wanted.Text = text
-			call.Store = append(call.Store, wanted)
-		}
+		texts[&p.stored] = cursors[number].String()
 	}
-	if len(call.Store) == 0 {
-		return cursors, nil, nil
-	}
-	m.out.SyncRejects()
-	answer, err := m.out.Cursors(ctx, call)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, wanted := range call.Store {
-		if cluster.FindCursor(answer.Cursors, wanted) != wanted {
-			return nil, nil, errSuperseded
-		}
-		wanted.After = wanted.Version
-		partitions[int32(wanted.Partition)].stored = wanted
-	}
-	return cursors, answer.Cursors, nil
+	all, err := m.out.StoreCursors(ctx, m.topic, texts)
+	return cursors, all, err
 }
 
 func (m *membership) commitOffsets(ctx context.Context, client *kgo.Client, partitions map[int32]*partition, cursors map[int32]*cursor) (failure error) {

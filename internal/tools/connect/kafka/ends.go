@@ -34,7 +34,7 @@ type sighting struct {
 
 // watch runs until ctx ends. A partition that gets no answer only has older sightings.
 func (e *ends) watch(ctx context.Context, client *kgo.Client, topic string, all []int32) {
-	every(ctx, endInterval, nil, func() {
+	delivery.Every(ctx, endInterval, nil, func() {
 		at := time.Now()
 		found, _ := fetchOffsets(ctx, client, topic, latest, all...)
 		e.note(found, at)
@@ -75,16 +75,4 @@ func writtenAt(r *kgo.Record, seen []sighting, now time.Time) (at time.Time, wit
 		}
 	}
 	return stamp, false
-}
-
-// every does something at once, and then at an interval or when it is asked to, until ctx ends.
-func every(ctx context.Context, interval time.Duration, sooner <-chan struct{}, do func()) {
-	for tick := time.Tick(interval); ctx.Err() == nil; {
-		do()
-		select {
-		case <-tick:
-		case <-sooner:
-		case <-ctx.Done():
-		}
-	}
 }

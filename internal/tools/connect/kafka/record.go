@@ -84,7 +84,7 @@ func appendText(b, text []byte) []byte {
 
 // explain puts the likely cause before a failure to map the record.
 func (in *inputs) explain(failure error) error {
-	if in.notJSON {
+	if failure != nil && in.notJSON {
 		return errors.New("the value is not JSON")
 	}
 	return failure

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -15,12 +14,8 @@ import (
 	"rove.example/rove/internal/tools/connect/delivery"
 )
 
-const (
-	// catchUpTurn is for how long entities catch up between two polls.
-	catchUpTurn = 50 * time.Millisecond
-	// barrenRecords is after how many records a mapping that has given no event is likely to be wrong.
-	barrenRecords = 500
-)
+// catchUpTurn is for how long entities catch up between two polls.
+const catchUpTurn = 50 * time.Millisecond
 
 // stretch is some records of a partition, for the entities that should read an offset next.
 type stretch struct {
@@ -152,32 +147,18 @@ func (r *reader) send(ctx context.Context, s stretch, p *partition) error {
 // It reports whether some key may lack one without a drop notice.
 func (r *reader) add(batch *delivery.Batch, record *kgo.Record, p *partition, entities []string, written delivery.Date) bool {
 	unmarked, failure := r.translator.translate(record, p, entities, func(e *event.Event, own time.Time) {
-		r.fruitful = true
-		happened := written
-		if !own.IsZero() {
-			happened = delivery.Date{At: delivery.Believe(own, p.now()), Mapped: true}
-		}
-		if happened.At.Equal(event.UnknownTime) {
-			r.undated.Do(func() {
-				r.out.Log.Warn("a record's timestamp can't be true, so a deadline that it starts ends as overdue: give its item the right time",
-					"record", nameOf(record), "timestamp", cmp.Or(own, record.Timestamp).UTC())
-			})
-		}
-		batch.Date(happened)
-		batch.Add(e, r.mapping.ByLog)
+		r.filler.Add(batch, e, written, own, func() (string, time.Time) { return nameOf(record), record.Timestamp })
 	})
 	if failure != nil {
 		r.out.Reject(nameOf(record), failure, contentOf(record))
 	}
-	if r.mapped++; !r.fruitful && r.mapped == barrenRecords {
-		r.warnOfNoEvents()
-	}
+	r.filler.Mapped()
 	return unmarked
 }
 
-// warnOfNoEvents names the fields of the last record's value, since those often differ from what a mapping expects.
-func (r *reader) warnOfNoEvents() {
+// lastFields names those of the last record's value.
+func (r *reader) lastFields() []string {
 	var fields map[string]json.RawMessage
 	_ = json.Unmarshal(r.translator.inputs.get("value"), &fields) // any other value has none
-	r.out.Log.Warn("no record has given an event so far: check each item's match", "records", r.mapped, "fields", fmt.Sprintf("%.300s", fmt.Sprint(slices.Sorted(maps.Keys(fields)))))
+	return slices.Sorted(maps.Keys(fields))
 }

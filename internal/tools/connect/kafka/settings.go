@@ -23,8 +23,7 @@ import (
 )
 
 const (
-	defaultGroup    = "rove"
-	defaultDoubtFor = 30 * 24 * time.Hour
+	defaultGroup = "rove"
 
 	settingsHint = "write kafka: {brokers: 'HOST:PORT', topic: NAME, order: tokens}, or order: log if a partition's order is the truth"
 )
@@ -44,8 +43,6 @@ type Source struct {
 	// starts has for each entity the types with which a key begins, and doubtFor is how long a key lives. See progress.Breaks.
 	starts   map[string][]string
 	doubtFor time.Duration
-	// unclearStarts were listed for no entity, and several may have them.
-	unclearStarts []string
 
 	// These outlast a run. begun says that one has shown the settings to be right.
 	begun      bool
@@ -62,9 +59,9 @@ func Read(settings, events rules.Field) *Source {
 		topic: f["topic"].Text(), group: cmp.Or(f["group"].Text(), defaultGroup),
 		mapping:  mapping.ReadRecords(events, inputNames, f["order"].Choice("tokens", "log") == "log"),
 		followed: f["followed"].Choice("true", "false") == "true",
-		brokers:  readBrokers(f["brokers"]), lastSpells: map[int32]*partition{}, doubtFor: cmp.Or(f["doubt-for"].Duration(), defaultDoubtFor),
+		brokers:  readBrokers(f["brokers"]), lastSpells: map[int32]*partition{}, doubtFor: mapping.ReadDoubtFor(f["doubt-for"]),
 	}
-	s.readStarts(f["starts"])
+	s.starts = s.mapping.ReadStarts(f["starts"])
 	s.answerer = &answerer{translator: translator{Source: s}, learned: make(chan struct{}, 1), wanted: map[int32]map[causal.Record]bool{}}
 	if s.topic != "" && !topicName.MatchString(s.topic) {
 		f["topic"].Report(fmt.Sprintf("%.40q is not a topic's name", s.topic), "give each topic a source of its own")
@@ -82,30 +79,6 @@ func Read(settings, events rules.Field) *Source {
 		s.connection = append(s.connection, kgo.SASL(readSASL(f["sasl"])))
 	}
 	return s
-}
-
-// readStarts takes a plain list's type for the one entity that may have it. What begins an order does not begin its customer.
-func (s *Source) readStarts(field rules.Field) {
-	const hint = "write starts: [placed], or starts: {order: [placed]}"
-	s.starts = map[string][]string{}
-	kinds := mapping.Kinds(s.mapping.Entries)
-	if entities, isMapping := field.Entries(); isMapping {
-		for _, entity := range entities {
-			if !slices.ContainsFunc(kinds, func(u rulebook.Unnamed) bool { return u.Entity == entity.Name() }) {
-				entity.Report(fmt.Sprintf("no item gives events of the entity %.60q", entity.Name()), hint)
-			}
-			s.starts[entity.Name()] = entity.Texts(hint)
-		}
-		return
-	}
-	for _, start := range field.Texts(hint) {
-		having := slices.DeleteFunc(slices.Clone(kinds), func(u rulebook.Unnamed) bool { return u.Type != start && u.Type != rulebook.AnyType })
-		if slices.ContainsFunc(having, func(u rulebook.Unnamed) bool { return u.Entity != having[0].Entity }) {
-			s.unclearStarts = append(s.unclearStarts, start)
-		} else if len(having) > 0 {
-			s.starts[having[0].Entity] = append(s.starts[having[0].Entity], start)
-		}
-	}
 }
 
 // SharesTopic reports whether two sources are known to read one topic.

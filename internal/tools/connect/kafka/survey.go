@@ -7,6 +7,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// surveyedKeys bounds the keys whose partitions a survey remembers.
+const surveyedKeys = 1 << 20
+
 // growth says whether a topic had fewer partitions when some of its records were written.
 type growth uint8
 
@@ -43,7 +46,7 @@ func findGrowth(ctx context.Context, logs []partitionLog) (growth, error) {
 				} else if place != number {
 					return grown, nil
 				}
-				if places[key] = number; len(places) > rememberedKeys {
+				if places[key] = number; len(places) > surveyedKeys {
 					unsampled = unsampled<<1 | 1
 					maps.DeleteFunc(places, func(key uint64, _ int) bool { return key&unsampled != 0 })
 				}

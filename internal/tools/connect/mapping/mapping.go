@@ -95,6 +95,10 @@ func Selection(entries []*Entry) string {
 
 // Mapper applies entries. It holds scratch memory, so it serves one goroutine.
 type Mapper struct {
+	// NullIsNoKey says that a record whose key is null belongs to no key, so that none lacks its event.
+	NullIsNoKey bool
+
+	event     event.Event
 	evaluator rules.Evaluator
 	attrs     []byte
 }

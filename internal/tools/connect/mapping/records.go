@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -26,6 +27,8 @@ type Mapping struct {
 	ByLog bool
 	// Digest covers all that decides which events there are, and what they follow.
 	Digest uint64
+
+	unclearStarts []string
 }
 
 // ReadRecords is Read for a log, whose items may name a record's own id, seq and time.
@@ -104,6 +107,29 @@ func Parse(text string, names []string) (m *Mapping, err error) {
 		m = ReadRecords(f["events"], names, f["log"].Choice("true", "false") == "true")
 	})
 	return m, err
+}
+
+// Each gives add a record's events for some entities, each with its own time, if it has one. place gives an event its identity and that time.
+// With an error, it says whether some key may lack an event without a drop notice.
+func (m *Mapper) Each(entries []*Entry, entities []string, inputs rules.Inputs, add func(*event.Event, time.Time),
+	place func(*Entry, *event.Event) (time.Time, error)) (unmarked bool, failure error) {
+	for _, entry := range entries {
+		if !slices.Contains(entities, entry.Entity) {
+			continue
+		}
+		found, err := m.Apply(entry, inputs, &m.event)
+		if found {
+			at, unknown := place(entry, &m.event)
+			valid, invalid := Seal(&m.event)
+			if err, unmarked = cmp.Or(err, unknown, invalid), unmarked || !valid; valid {
+				add(&m.event, at)
+			}
+		} else if err != nil && (!m.NullIsNoKey || !entry.key.ReadsNull(inputs)) {
+			unmarked = true
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return unmarked, failure
 }
 
 // Own is what a record says of its event, as far as an item names that.

@@ -85,16 +85,16 @@ func (b *Breaks) InDoubt(offset int64, now time.Time, keyLife time.Duration) boo
 // IsWholeFrom reports whether a key that starts at an offset lacks none of its records.
 func (b *Breaks) IsWholeFrom(offset int64) bool { return offset >= max(b.BrokeBefore, b.Patchy) }
 
-// Gate returns the silent event that goes before a key's first record since the last break, and that all later ones of a process follow.
+// gate returns the silent event that goes before a key's first record since the last break, and that all later ones of a process follow.
 // It is sure only before the key's start. The first that arrives stands, so the key's monitor remembers this for any later reader.
-func (b *Breaks) Gate(process string, before *event.Event, whole bool) *event.Event {
+func (b *Breaks) gate(process string, before *event.Event, whole bool) *event.Event {
 	source := process + event.Unnumbered + "break@" + strconv.FormatInt(b.BrokeAt, 10) + "." + strconv.FormatUint(b.Era, 36)
 	return &event.Event{Entity: before.Entity, Key: before.Key, Type: event.JoinType, ID: event.ID{Source: source, Seq: 1}, Unsure: !whole}
 }
 
 // PatchGate returns one that goes before a record which names no past, since it lies before Patchy. It keeps that doubt from settling.
 func (b *Breaks) PatchGate(process string, before *event.Event) *event.Event {
-	gate := b.Gate(process, before, false)
+	gate := b.gate(process, before, false)
 	gate.Source = process + event.Unnumbered + "patchy@" + strconv.FormatInt(b.Patchy, 10)
 	return gate
 }
