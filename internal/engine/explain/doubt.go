@@ -37,6 +37,11 @@ func (q *inquiry) showDoubt() {
 			"Or give the entity a settle time that is longer than the connector's producers can lag.", name, q.trigger)
 		return
 	}
+	if _, name, found := strings.Cut(message, monitor.UnorderedRow); found {
+		q.blame(schema.Undetermined, "%v is a row of the connector %s, and the rule looks for a type that its rows are not known to give. A row names no other source's event. "+
+			"If rows do give that type, list it in its item's types. Otherwise use expect with order: any, or give the entity a settle time.", q.trigger, name)
+		return
+	}
 	v := q.firstUnsure()
 	_, cause, named := strings.Cut(message, monitor.BeganAt)
 	if v != nil && v != q.trigger {

@@ -22,7 +22,7 @@ func (m *Monitor) unnamed(rule *rules.Rule) *rulebook.Connector {
 
 // mayMissEdge reports whether a rule may miss one from a connector's event, to the current event or to any outsider.
 func (m *Monitor) mayMissEdge(rule *rules.Rule) bool {
-	return m.rules.Unnamed(rule, "") != nil && (m.rules.Unnamed(rule, m.current.id.Source) != nil || m.hasOutsider(rule))
+	return m.rules.MayMiss(rule) && (m.rules.Unnamed(rule, m.current.id.Source) != nil || m.hasOutsider(rule))
 }
 
 // predatesConnector reports whether a fact can be a sure match for a role only because it came before a connector was known.

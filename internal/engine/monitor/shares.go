@@ -157,7 +157,7 @@ func (m *Monitor) expireDoubt(rule *rules.Rule) {
 	case m.doubts.holdsMatchOf(rule.Index): // which will give a verdict or a mark
 	case rule.Kind == rules.Never && (m.mayMissMatch(rule) || m.isUnaware(rule)):
 		m.markLate(rule)
-	case rule.Shadow && (m.history.unsure || m.rules.Unnamed(rule, "") != nil) || rule.Kind != rules.Never:
+	case rule.Shadow && (m.history.unsure || m.rules.MayMiss(rule)) || rule.Kind != rules.Never:
 		settler{m}.markInDoubt(rule, "an event", MayHaveMorePast, ", so a match may go unseen")
 	default:
 		m.markFor(rule, verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)

@@ -25,6 +25,9 @@ const undecided = "it" + MayHaveMorePast + ", and what is recorded does not deci
 // UnnamedEvent comes before a connector's name in such a message, if that is the only cause.
 const UnnamedEvent = ": it may follow, without naming it, an event of the connector "
 
+// UnorderedRow takes its place if the event is that connector's own.
+const UnorderedRow = ": nothing orders it with other sources' events, since it is a row of the connector "
+
 func (h *history) isUnsure(at place) bool {
 	return at.source != none && h.sources[at.source].unsureFrom-1 < at.seq
 }
@@ -120,10 +123,17 @@ func (m *Monitor) giveUnsure(rule *rules.Rule) {
 	}
 	if m.current.unsure || connector == nil {
 		s.sayUndecided(false)
-	} else if m.out.say(undecided, UnnamedEvent, clip(connector.Name)); !s.inFormat5() {
+	} else if m.out.say(undecided, m.doubtTowards(connector), clip(connector.Name)); !s.inFormat5() {
 		m.out.blame(verdict.Doubt, connectorCause(connector))
 	}
 	m.give(rule, m.current.id, verdict.Inconclusive, s.reason())
+}
+
+func (m *Monitor) doubtTowards(c *rulebook.Connector) string {
+	if c.IsSlot() && c.Orders(m.current.id.Source) {
+		return UnorderedRow
+	}
+	return UnnamedEvent
 }
 
 // pastOfEvent returns the events that e directly follows, and whether it may follow others.

@@ -142,7 +142,7 @@ func (r *Role) readsStamp() bool { return len(r.Slots) > len(r.Term.Paths) }
 
 // doubtsMore reports whether a connector may make an event unsure for a new role that was a sure match for an old one.
 func (s *Succession) doubtsMore(wanted, donor *Role) bool {
-	return wanted.Term.NeedsSure && s.New.Unnamed(wanted.Rule, "") != nil && donor.Rule.Pattern.String() != wanted.Rule.Pattern.String()
+	return wanted.Term.NeedsSure && s.New.MayMiss(wanted.Rule) && donor.Rule.Pattern.String() != wanted.Rule.Pattern.String()
 }
 
 // open reports whether every event passes as it arrives. g may be nil.

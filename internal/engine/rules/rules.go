@@ -110,8 +110,8 @@ type Entity struct {
 	withdrawn []bool
 	// copies is by Type.Index, and leaves the withdrawn rules out. It is nil if there are none.
 	copies []int
-	// connectors has those whose events each rule or Given looks for in a past.
-	connectors map[*Rule][]*rulebook.Connector
+	// connectors has those whose events each rule or Given looks for in a past, and slots those whose rows may follow what it looks for.
+	connectors, slots map[*Rule][]*rulebook.Connector
 	// announced has all that are known.
 	announced []rulebook.Connector
 	backlog   bool // see MayHaveBacklog

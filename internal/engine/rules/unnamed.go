@@ -8,6 +8,7 @@ import (
 
 // No token has a connector's event unless a program has asked for that, so any later event may follow it with no edge.
 // For just the rules that look for such an event in a past, every event is unsure. See journal/edges-from-connectors.md.
+// A database's row has no token either. So it is unsure for the rules that look for a type which that database is not known to give.
 
 // WithConnectors returns the set as it holds beside some connectors. The two sets read each other's monitor states.
 func (s *Set) WithConnectors(all []rulebook.Connector) *Set {
@@ -16,29 +17,38 @@ func (s *Set) WithConnectors(all []rulebook.Connector) *Set {
 	}
 	next := s.copyEntities()
 	for _, e := range next.entities {
-		e.connectors, e.announced, e.backlog = nil, all, slices.ContainsFunc(all, func(c rulebook.Connector) bool { return c.MayLog(e.Name) })
+		e.connectors, e.slots, e.announced = nil, nil, all
+		e.backlog = slices.ContainsFunc(all, func(c rulebook.Connector) bool { return c.MayLog(e.Name) })
 	}
 	for i := range all {
 		for _, u := range all[i].Unnamed {
 			if e := next.byName[u.Entity]; e != nil {
-				e.noteUnnamed(&all[i], u.Type)
+				e.note(&e.connectors, &all[i], func(t *Term) bool { return u.Type == rulebook.AnyType || t.HasType(u.Type) })
+			}
+		}
+		for _, e := range next.entities {
+			if c := &all[i]; c.IsSlot() && c.MayLog(e.Name) {
+				foreign := func(name string) bool {
+					return !slices.Contains(c.Unnamed, rulebook.Unnamed{Entity: e.Name, Type: name})
+				}
+				e.note(&e.slots, c, func(t *Term) bool { return t.Any || slices.ContainsFunc(t.Types, foreign) })
 			}
 		}
 	}
 	return next
 }
 
-func (e *Entity) noteUnnamed(c *rulebook.Connector, eventType string) {
-	matches := func(t *Term) bool { return eventType == rulebook.AnyType || t.HasType(eventType) }
+// note lists a connector under each rule that looks in a past for a term which matches.
+func (e *Entity) note(lists *map[*Rule][]*rulebook.Connector, c *rulebook.Connector, matches func(*Term) bool) {
 	for _, rule := range e.Rules {
 		for _, r := range []*Rule{rule, rule.Given} {
-			if r == nil || slices.Contains(e.connectors[r], c) || !slices.ContainsFunc(r.soughtInPasts(), matches) {
+			if r == nil || slices.Contains((*lists)[r], c) || !slices.ContainsFunc(r.soughtInPasts(), matches) {
 				continue
 			}
-			if e.connectors == nil {
-				e.connectors = map[*Rule][]*rulebook.Connector{}
+			if *lists == nil {
+				*lists = map[*Rule][]*rulebook.Connector{}
 			}
-			e.connectors[r] = append(e.connectors[r], c)
+			(*lists)[r] = append((*lists)[r], c)
 		}
 	}
 }
@@ -60,17 +70,25 @@ func (r *Rule) soughtInPasts() []*Term {
 }
 
 // AnyUnnamed reports whether Unnamed can return a connector.
-func (e *Entity) AnyUnnamed() bool { return e.connectors != nil }
+func (e *Entity) AnyUnnamed() bool { return e.connectors != nil || e.slots != nil }
 
-// MayMissConnector reports whether Unnamed can return a connector for a rule or its Given.
+// MayMiss reports whether Unnamed can return a connector for a rule.
+func (e *Entity) MayMiss(r *Rule) bool { return e.connectors[r] != nil || e.slots[r] != nil }
+
+// MayMissConnector is MayMiss for a rule or its Given.
 func (e *Entity) MayMissConnector(r *Rule) bool {
-	return e.connectors != nil && (e.connectors[r] != nil || e.connectors[r.Given] != nil)
+	return e.AnyUnnamed() && (e.MayMiss(r) || e.MayMiss(r.Given))
 }
 
-// Unnamed returns a connector whose events a rule may miss in the past of a source's event, or nil.
+// Unnamed returns a connector whose events a rule may miss in the past of a source's event, or whose row that event is, or nil.
 func (e *Entity) Unnamed(r *Rule, source string) *rulebook.Connector {
 	for _, c := range e.connectors[r] {
 		if !c.Orders(source) {
+			return c
+		}
+	}
+	for _, c := range e.slots[r] {
+		if c.Orders(source) {
 			return c
 		}
 	}
@@ -82,7 +100,7 @@ func (e *Entity) Logged(r *Rule, source string) bool {
 	if e.connectors[r] != nil {
 		return e.Unnamed(r, source) == nil
 	}
-	return slices.ContainsFunc(e.announced, func(c rulebook.Connector) bool { return c.Orders(source) })
+	return e.Unnamed(r, source) == nil && slices.ContainsFunc(e.announced, func(c rulebook.Connector) bool { return c.Orders(source) })
 }
 
 // noteFollowers sets Followers.

@@ -63,13 +63,24 @@ func (c Connector) isDatabase() bool {
 	return strings.HasPrefix(c.Name, "db.") && !strings.Contains(c.Name, "@")
 }
 
-// Store is the name under which a database's relays or a topic's connectors answer the roll call, and "" for any other.
+// SlotPrefix begins the name of a source that reads a PostgreSQL slot. The slot is its Topic.
+const SlotPrefix = "postgres:"
+
+// IsSlot reports whether the connector's events are rows, which can name no event of another source.
+func (c Connector) IsSlot() bool {
+	return strings.HasPrefix(c.Name, SlotPrefix) && !strings.ContainsAny(c.Name, "@/")
+}
+
+// Store is the name under which a database's relays or a log's connectors answer the roll call, and "" for any other.
 func (c Connector) Store() string {
 	if i := strings.LastIndexByte(c.Name, '@'); i >= 0 && c.Log != "" {
 		return KafkaStore(c.Name[:i])
 	}
 	if c.isDatabase() {
 		return "?" + c.Name + "/"
+	}
+	if c.IsSlot() {
+		return "?" + c.Name
 	}
 	return ""
 }
