@@ -20,7 +20,7 @@ type ConnectCmd struct {
 
 // Help is the long part of the command's help.
 func (*ConnectCmd) Help() string {
-	return "An offset is committed only once the cluster has acknowledged its events. Connectors may be killed at any time, and several may share a topic."
+	return "An offset or a slot advances only once the cluster has acknowledged its events. Connectors may be killed at any time, and several may share a topic."
 }
 
 // Run reads the sources until ctx ends.

@@ -29,7 +29,7 @@ type root struct {
 	Emit      EmitCmd      `cmd:"" help:"Send events to a cluster."`
 	Agent     AgentCmd     `cmd:"" help:"Deliver the events of programs that have no node on their machine."`
 	Outbox    OutboxCmd    `cmd:"" help:"Send the events that PostgreSQL transactions commit."`
-	Connect   ConnectCmd   `cmd:"" help:"Make events of Kafka's records or OpenTelemetry's spans."`
+	Connect   ConnectCmd   `cmd:"" help:"Make events of Kafka's records, PostgreSQL's rows or OpenTelemetry's spans."`
 	Verdicts  VerdictsCmd  `cmd:"" help:"Print a cluster's verdicts."`
 	Status    StatusCmd    `cmd:"" help:"Show a cluster, or one monitor."`
 	Explain   ExplainCmd   `cmd:"" help:"Say why a key got its verdicts, on a cluster or in a file."`

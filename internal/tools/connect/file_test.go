@@ -32,7 +32,7 @@ func TestEachMistakeHasItsLineCauseAndHint(t *testing.T) {
 	}{
 		{goodFile, "# nothing", 1, "the file is empty", "- kafka:"},
 		{goodFile, "kafka: {}", 1, "the file must be a list", "- kafka:"},
-		{kafkaPart, "-", 2, "exactly one of kafka and otlp", "- otlp:"},
+		{kafkaPart, "-", 2, "exactly one of kafka, postgres and otlp", "- otlp:"},
 		{kafkaPart, "- otlp: {listen: '4318'}", 1, "is not HOST:PORT", "127.0.0.1:4318"},
 		{kafkaPart, "- otlp: {listen: ':4318'}", 1, "anyone could send", "token-env"},
 		{kafkaPart, "- otlp: {listen: ':4318', token-env: PATH}", 1, "in the clear", "add tls"},

@@ -92,7 +92,11 @@ func start(t testing.TB, program string, args ...string) *Server {
 	return s
 }
 
+// findPrograms lets ROVE_POSTGRES_BIN name the directory of another release's.
 func findPrograms(t testing.TB) string {
+	if dir := os.Getenv("ROVE_POSTGRES_BIN"); dir != "" {
+		return dir
+	}
 	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
 		return filepath.Dir(debian[len(debian)-1])
 	}

@@ -1,0 +1,161 @@
+package postgres
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+
+	"rove.example/rove/internal/model/event"
+)
+
+// inputNames are what CEL can read of a row.
+var inputNames = []string{"table", "schema", "op", "new", "old", "commit"}
+
+var null = []byte("null")
+
+// table is one as it was at the rows that follow its description.
+type table struct {
+	name                 string
+	nameJSON, schemaJSON []byte
+	columns              []column
+}
+
+type column struct {
+	name string
+	// member is the name as JSON, with its colon.
+	member []byte
+	// identifies says that it is a part of the replica identity, which is all that the log has of an old row.
+	identifies bool
+	encode     encoder
+}
+
+func (r *reader) describe(ctx context.Context, m *pglogrepl.RelationMessage) (_ *table, err error) {
+	text := func(name string) []byte { return event.AppendString(nil, strings.ToValidUTF8(name, "\uFFFD")) }
+	t := &table{name: m.RelationName, nameJSON: text(m.RelationName), schemaJSON: text(m.Namespace)}
+	for _, c := range m.Columns {
+		if r.codecs[c.DataType] == nil {
+			if r.codecs[c.DataType], err = r.db.encoderOf(ctx, c.DataType); err != nil {
+				return nil, err
+			}
+		}
+		t.columns = append(t.columns, column{c.Name, append(text(c.Name), ':'), c.Flags&1 != 0, r.codecs[c.DataType]})
+	}
+	return t, nil
+}
+
+// change is what the log has of a row. An update has an old one only if its identity is full, large or changed.
+type change struct {
+	op       string
+	new, old *pglogrepl.TupleData
+}
+
+// row shows a change to CEL. Each part is worked out when it is first read. NULL is null, and a value that the log lacks is absent.
+type row struct {
+	*table
+	change
+	begin                                *pglogrepl.BeginMessage
+	opJSON, newJSON, oldJSON, commitJSON []byte
+}
+
+func (r *row) reset(t *table, begin *pglogrepl.BeginMessage, c change) {
+	*r = row{t, c, begin, event.AppendString(r.opJSON[:0], c.op), r.newJSON[:0], r.oldJSON[:0], r.commitJSON[:0]}
+}
+
+func (r *row) get(name string) []byte {
+	switch {
+	case name == "table":
+		return r.nameJSON
+	case name == "schema":
+		return r.schemaJSON
+	case name == "op":
+		return r.opJSON
+	case name == "new" && r.op == "delete", name == "old" && r.op == "insert":
+		return null
+	case name == "new":
+		return r.object(&r.newJSON, r.newValue)
+	case name == "old":
+		return r.object(&r.oldJSON, r.oldValue)
+	case len(r.commitJSON) == 0:
+		r.commitJSON = fmt.Appendf(r.commitJSON, `{"lsn":"%s","xid":%d,"time":%q}`, r.begin.FinalLSN, r.begin.Xid, r.begin.CommitTime.UTC().Format(time.RFC3339Nano))
+	}
+	return r.commitJSON
+}
+
+// valueIn returns nil for a large value that an update has left as it was.
+func valueIn(tuple *pglogrepl.TupleData, i int) *pglogrepl.TupleDataColumn {
+	if tuple == nil || i >= len(tuple.Columns) || tuple.Columns[i].DataType == pglogrepl.TupleDataTypeToast {
+		return nil
+	}
+	return tuple.Columns[i]
+}
+
+func (r *row) newValue(i int) *pglogrepl.TupleDataColumn {
+	if value := valueIn(r.new, i); value != nil || !r.columns[i].identifies {
+		return value
+	}
+	return valueIn(r.old, i)
+}
+
+func (r *row) oldValue(i int) *pglogrepl.TupleDataColumn {
+	if !r.columns[i].identifies {
+		return nil
+	} else if r.old == nil {
+		return valueIn(r.new, i)
+	}
+	return valueIn(r.old, i)
+}
+
+func (r *row) object(kept *[]byte, valueOf func(int) *pglogrepl.TupleDataColumn) []byte {
+	if len(*kept) > 0 {
+		return *kept
+	}
+	b := append(*kept, '{')
+	for i := range r.columns {
+		value, longer, ok := valueOf(i), b, false
+		if len(b) > 1 {
+			longer = append(longer, ',')
+		}
+		if longer = append(longer, r.columns[i].member...); value != nil && value.DataType == pglogrepl.TupleDataTypeNull {
+			longer, ok = append(longer, null...), true
+		} else if value != nil {
+			longer, ok = r.columns[i].encode(longer, value.Data)
+		}
+		if ok {
+			b = longer
+		}
+	}
+	b = append(b, '}')
+	*kept = b
+	return b
+}
+
+// explain adds the remedy to a failure that names a column which the log lacks.
+func (r *row) explain(failure error) error {
+	for i, c := range r.columns {
+		lacksNew := r.op == "update" && r.newValue(i) == nil && strings.Contains(failure.Error(), "new."+c.name)
+		if lacksNew || r.op != "insert" && !c.identifies && strings.Contains(failure.Error(), "old."+c.name) {
+			return fmt.Errorf("%w: the log has old values, and large ones that did not change, only if the table has REPLICA IDENTITY FULL", failure)
+		}
+	}
+	return failure
+}
+
+// content is all of the row, for the file of rejects.
+func (r *row) content() any {
+	parts := map[string]json.RawMessage{}
+	for _, name := range inputNames {
+		parts[name] = r.get(name)
+	}
+	return parts
+}
+
+func (r *row) fields() (names []string) {
+	for _, c := range r.columns {
+		names = append(names, r.name+"."+c.name)
+	}
+	return names
+}

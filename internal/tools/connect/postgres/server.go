@@ -1,0 +1,166 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const (
+	// queryTimeout is also how long a silent server is waited for.
+	queryTimeout = 10 * time.Second
+
+	// These are values of server_version_num.
+	oldestVersion, schemasVersion, failoverVersion = 140000, 150000, 170000
+
+	// These are codes of the server's errors.
+	lacksRight, undefinedObject, duplicateObject, objectInUse = "42501", "42704", "42710", "55006"
+)
+
+// sessionSettings make a value's text the same in every session, and exact.
+var sessionSettings = map[string]string{
+	"client_encoding": "UTF8", "datestyle": "ISO", "timezone": "UTC", "intervalstyle": "iso_8601", "extra_float_digits": "3",
+	"bytea_output": "hex", "search_path": "pg_catalog", "statement_timeout": "0", "application_name": "rove connect",
+	"wal_sender_timeout": "10s", // after which a frozen connector's slot is free for another
+}
+
+// server is the connection for queries. None reads a table of the user's.
+type server struct {
+	config *pgx.ConnConfig
+	// version is its server_version_num.
+	version int
+
+	mu   sync.Mutex
+	conn *pgx.Conn
+}
+
+func (s *Source) dial(ctx context.Context) (*server, error) {
+	url := os.Getenv(s.urlEnv)
+	if url == "" {
+		return nil, fmt.Errorf("the variable %s is not set: give it the database's URL", s.urlEnv)
+	}
+	config, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, fmt.Errorf("the variable %s: %w", s.urlEnv, err)
+	}
+	maps.Copy(config.RuntimeParams, sessionSettings)
+	delete(config.RuntimeParams, "replication")
+	// A standby may lag by any time with no sign, so it could not vouch for what has been committed.
+	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	if config.ConnectTimeout == 0 { // which is for each host
+		config.ConnectTimeout = queryTimeout / 3
+	}
+	conn, err := pgx.ConnectConfig(ctx, config)
+	return &server{config: config, conn: conn}, err
+}
+
+func (db *server) close() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	_ = db.conn.Close(ctx) // the socket is closed in any case
+}
+
+// ask runs a query of one row.
+func (db *server) ask(ctx context.Context, query string, args []any, into ...any) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return db.conn.QueryRow(ctx, query, args...).Scan(into...)
+}
+
+// publishedTables has the pg_class rows that hold the rows of the publication $1.
+const publishedTables = `WITH listed AS (
+	SELECT c.oid FROM pg_publication_tables p JOIN pg_namespace n ON n.nspname = p.schemaname
+	JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = p.tablename WHERE p.pubname = $1
+), published AS (
+	SELECT * FROM pg_class WHERE relkind = 'r' AND oid IN (SELECT oid FROM listed UNION SELECT relid FROM listed, pg_partition_tree(listed.oid))
+) `
+
+// examine names all that the server lacks.
+func (db *server) examine(ctx context.Context, publication string, log *slog.Logger) error {
+	var level, standbys string
+	var exists bool
+	var tables int
+	var nameless []string
+	if err := db.ask(ctx, publishedTables+`SELECT current_setting('server_version_num')::int, current_setting('wal_level'),
+		current_setting('synchronous_standby_names'), EXISTS (SELECT FROM pg_publication WHERE pubname = $1), (SELECT count(*) FROM listed),
+		ARRAY(SELECT c.oid::regclass::text FROM published c, pg_publication p WHERE pubname = $1 AND (pubupdate OR pubdelete) AND relreplident <> 'f' AND NOT EXISTS (
+			SELECT FROM pg_index WHERE indrelid = c.oid AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)) LIMIT 10)`,
+		[]any{publication}, &db.version, &level, &standbys, &exists, &tables, &nameless); err != nil {
+		return err
+	}
+	var lacks []error
+	if db.version < oldestVersion {
+		lacks = append(lacks, errors.New("the server is older than PostgreSQL 14"))
+	}
+	if level != "logical" {
+		lacks = append(lacks, fmt.Errorf("wal_level is %s: run ALTER SYSTEM SET wal_level = logical, and restart the server", level))
+	}
+	if strings.Contains(standbys, "*") {
+		lacks = append(lacks, errors.New("synchronous_standby_names has *, so commits would wait for this connector in place of a standby: list the standbys by name"))
+	}
+	if !exists {
+		lacks = append(lacks, fmt.Errorf("the database has no publication %q: run CREATE PUBLICATION %s FOR TABLE with your tables", publication, quote(publication)))
+	} else if tables == 0 {
+		log.Warn("the publication has no tables", "publication", publication)
+	}
+	if len(nameless) > 0 {
+		log.Warn("PostgreSQL refuses updates and deletes in published tables with no primary key: give them REPLICA IDENTITY FULL", "tables", nameless)
+	}
+	return errors.Join(lacks...)
+}
+
+// isBlank reports whether the published tables have never had a row, so that no key can be older than the slot.
+func (db *server) isBlank(ctx context.Context, publication string) (blank bool, err error) {
+	err = db.ask(ctx, publishedTables+`SELECT NOT EXISTS (SELECT FROM published WHERE pg_stat_get_tuples_inserted(oid) > 0 OR pg_relation_size(oid) > 0)`,
+		[]any{publication}, &blank)
+	return blank, err
+}
+
+// makeSlot makes one if there is none, or in place of one whose log is gone. It waits for the transactions that are under way.
+func (db *server) makeSlot(ctx context.Context, name string, log *slog.Logger) (made bool, _ error) {
+	var usable, lost bool
+	err := db.ask(ctx, `SELECT coalesce(plugin = 'pgoutput' AND database = current_database() AND NOT two_phase, false), coalesce(wal_status = 'lost', false)
+		FROM pg_replication_slots WHERE slot_name = $1`, []any{name}, &usable, &lost)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		err = nil
+	case err == nil && !usable:
+		return false, fmt.Errorf("the slot %s is not a plain one of pgoutput in this database: give the source a slot of its own", name)
+	case err == nil && lost:
+		err = db.ask(ctx, "SELECT pg_drop_replication_slot($1)", []any{name}, nil)
+	default:
+		return false, err
+	}
+	if err != nil {
+		return false, err
+	}
+	log.Info("making a slot, once the transactions that are under way have ended", "slot", name)
+	query := "SELECT pg_create_logical_replication_slot($1, 'pgoutput')"
+	if db.version >= failoverVersion {
+		query = "SELECT pg_create_logical_replication_slot($1, 'pgoutput', failover => true)"
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	_, err = db.conn.Exec(ctx, query, name)
+	return true, err // it may have been made in spite of an error
+}
+
+func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
+
+func hasCode(err error, code string) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == code
+}

@@ -1,0 +1,146 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/connect/delivery"
+)
+
+const (
+	// lookInterval is how often the server is asked where its log ends.
+	lookInterval = 200 * time.Millisecond
+	// clockSightings is of how many the quickest gives the server's clock.
+	clockSightings = 10
+	drainInterval  = 20 * time.Millisecond
+)
+
+// sighting is what the server said to a question that was put at a time.
+type sighting struct {
+	at time.Time
+	// took is the round trip, and skew what must be added to the server's clock to get this one's.
+	took, skew time.Duration
+	// end is how far the log is on disk, and can be read. A commit that does not wait for the disk lies before inserted, and is there after flushWithin.
+	end, inserted int64
+	flushWithin   time.Duration
+	// The slot holds the log from held on, and has yet to give the commits from confirmed on. reader is the process that has it, or 0.
+	held, confirmed int64
+	reader          uint32
+	// guarded says that the slot gives only what the standbys have.
+	guarded bool
+	// published is a digest of what the publication covers.
+	published string
+}
+
+func (db *server) look(ctx context.Context, slot, publication string) (s sighting, err error) {
+	schemas := ""
+	if db.version >= schemasVersion {
+		schemas = ", ARRAY(SELECT oid FROM pg_publication_namespace WHERE pnpubid = p.oid ORDER BY 1)"
+	}
+	var clock time.Time
+	s.at = time.Now()
+	err = db.ask(ctx, `SELECT clock_timestamp(), (pg_current_wal_flush_lsn() - '0/0')::int8, (pg_current_wal_insert_lsn() - '0/0')::int8,
+		3 * current_setting('wal_writer_delay')::interval, coalesce(restart_lsn - '0/0', 0)::int8, coalesce(confirmed_flush_lsn - '0/0', 0)::int8, coalesce(active_pid, 0),
+		coalesce((to_jsonb(s) ->> 'failover')::bool AND current_setting('synchronized_standby_slots', true) <> '', false),
+		coalesce((SELECT left(encode(sha256(textsend(concat_ws(' ', p.oid, p.xmin,
+			ARRAY(SELECT oid || ' ' || prrelid::regclass FROM pg_publication_rel WHERE prpubid = p.oid ORDER BY oid)`+schemas+`))), 'hex'), 16)
+			FROM pg_publication p WHERE pubname = $2), '')
+		FROM (SELECT) one LEFT JOIN pg_replication_slots s ON slot_name = $1`,
+		[]any{slot, publication}, &clock, &s.end, &s.inserted, &s.flushWithin, &s.held, &s.confirmed, &s.reader, &s.guarded, &s.published)
+	s.took = time.Since(s.at)
+	s.skew = s.at.Add(s.took / 2).Sub(clock)
+	return s, err
+}
+
+// look takes a sighting. Any failure ends the spell, so that a server which shuts down need not wait for its stream.
+func (s *spell) look(ctx context.Context) (sighting, error) {
+	s.looking.Lock()
+	defer s.looking.Unlock()
+	now, err := s.db.look(ctx, s.slot, s.publication)
+	if err != nil {
+		return now, err
+	}
+	s.heldBytes.Set(float64(now.end - min(cmp.Or(now.held, now.end), now.end)))
+	s.lagBytes.Set(float64(now.end - min(cmp.Or(now.confirmed, now.end), now.end)))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seen = append(s.seen[max(0, len(s.seen)+1-clockSightings):], now)
+	s.skew = slices.MinFunc(s.seen, func(a, b sighting) int { return cmp.Compare(a.took, b.took) }).skew
+	if !s.holding {
+		return now, nil
+	} else if now.reader != s.stream.conn.PID() {
+		return now, errors.New("the server has taken the slot from this connector")
+	}
+	if now.published != s.Published { // at some time before the log's present end
+		s.Published = now.published
+		s.noteBreak(now.inserted, "the publication or the name of one of its tables has changed")
+	}
+	s.Open = !now.guarded
+	s.Heal(now.inserted, now.at, s.doubtFor)
+	return now, nil
+}
+
+// lookAfter waits for a sighting from after a time.
+func (s *spell) lookAfter(ctx context.Context, after time.Time) (sighting, error) {
+	for {
+		s.mu.Lock()
+		last := s.seen[len(s.seen)-1]
+		s.mu.Unlock()
+		if last.at.After(after) {
+			return last, nil
+		}
+		if signal(s.hurryLook); !delivery.Rest(ctx, drainInterval) {
+			return last, ctx.Err()
+		}
+	}
+}
+
+// Drain implements delivery.Writer. A connector that stands by goes by the cluster's cursor.
+func (source *Source) Drain(ctx context.Context) error {
+	s := source.running.Load()
+	if s == nil {
+		return errors.New("the source is not reading")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ended, cancel)()
+	first, err := s.lookAfter(ctx, time.Now())
+	now := first
+	for err == nil && now.end < first.inserted && now.at.Sub(first.at) < first.flushWithin+first.took {
+		now, err = s.lookAfter(ctx, now.at)
+	}
+	for err == nil && !s.hasPassed(ctx, now.end) {
+		if !delivery.Rest(ctx, drainInterval) {
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (s *spell) hasPassed(ctx context.Context, end int64) bool {
+	s.mu.Lock()
+	holding, passed := s.holding, s.proven && s.Offset >= end
+	s.mu.Unlock()
+	if holding {
+		return passed
+	}
+	known, _ := s.out.Cursors(ctx, schema.CursorsCall{Topic: s.slot, Local: true}) // a failure gives none
+	c := parseCursor(cluster.FindCursor(known.Cursors, cluster.Cursor{Connector: s.Name()}).Text)
+	passed = c != nil && c.Database == s.stream.database && c.Timeline == s.stream.timeline && c.Offset >= end
+	if !passed {
+		delivery.Rest(ctx, lookInterval)
+	}
+	return passed
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
