@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"rove.example/rove/internal/base/alarm"
 )
 
 // watchEvery is how often the files are read. Reading them, unlike a notice from the
@@ -57,8 +59,6 @@ func (w *watched) take(c contents) error {
 
 // Watch takes up changed files until ctx ends, and at once at each signal from reload. It calls changed after that.
 func (s *Secrets) Watch(ctx context.Context, reload <-chan os.Signal, log *slog.Logger, changed func()) {
-	ticker := time.NewTicker(watchEvery)
-	defer ticker.Stop()
 	for {
 		asked := false
 		select {
@@ -66,7 +66,7 @@ func (s *Secrets) Watch(ctx context.Context, reload <-chan os.Signal, log *slog.
 			return
 		case <-reload:
 			asked = true
-		case <-ticker.C:
+		case <-time.After(alarm.Together(watchEvery)):
 		}
 		if s.refresh(asked, log) {
 			changed()

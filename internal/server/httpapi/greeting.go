@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/server/ingest"
@@ -64,13 +65,11 @@ var errRetentionFell = errors.New("a retention has fallen: connect again to lear
 // refreshGreetings ends the streams whose clients would repeat an event for too long. They connect again, and learn the new retention.
 // It tells the others when the deciding types change.
 func (s *Server) refreshGreetings() {
-	tick := time.NewTicker(time.Second)
-	defer tick.Stop()
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-tick.C:
+		case <-time.After(alarm.Together(time.Second)):
 		}
 		standing := s.backend.Standing()
 		hello, deciding := s.hello(standing), s.deciding.of(standing.Rules)

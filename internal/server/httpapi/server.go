@@ -128,8 +128,7 @@ func New(b Backend, o Options) *Server {
 	}
 	s.spawn(func() { s.seen.publish(s.ctx, b, s.log) })
 	s.spawn(s.refreshGreetings)
-	s.stalls.life.Store(&life{sign: time.Now()})
-	s.spawn(func() { s.stalls.watch(s.ctx) })
+	s.stalls.watch(s.ctx)
 	return s
 }
 
@@ -294,5 +293,8 @@ func (s *Server) Close() {
 	s.running.Wait()
 }
 
-// SetBeat is that of ingest.Server.
-func (s *Server) SetBeat(period time.Duration, at time.Time) { s.ingest.SetBeat(period, at) }
+// Tick is due at each of the node's, and is given the beat as in ingest.Server.SetBeat.
+func (s *Server) Tick(period time.Duration, at time.Time) {
+	s.ingest.SetBeat(period, at)
+	s.stalls.showLife()
+}

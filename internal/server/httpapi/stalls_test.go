@@ -12,13 +12,13 @@ func TestRandomStallsBoundAPostsWait(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
-		longest := []time.Duration{aftermath - 2*lifeSign, 20 * time.Second}[seed%2]
+		longest := []time.Duration{aftermath - shortestStall, 20 * time.Second}[seed%2]
 		l := life{sign: time.Now()}
 		for range 100 {
 			for range random.IntN(3) * random.IntN(20) {
-				l = l.at(l.sign.Add(lifeSign))
+				l = l.at(l.sign.Add(lateSign))
 			}
-			length := 2*lifeSign + 1 + upTo(longest)
+			length := shortestStall + 1 + upTo(longest)
 			sent, woke := l.sign.Add(upTo(length)), l.sign.Add(length)
 			last := sent.Add(upTo(woke.Add(aftermath).Sub(sent)))
 			l = l.at(woke)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/storage/room"
 	"rove.example/rove/internal/storage/tracelog"
@@ -23,8 +24,6 @@ func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop fun
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		tick := time.NewTicker(gaugeEvery)
-		defer tick.Stop()
 		var sizes growth
 		load := busyGauge{at: time.Now(), used: cpuTime()}
 		for level := cluster.Ample; ctx.Err() == nil; {
@@ -34,7 +33,7 @@ func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop fun
 			n.growth.Store(sizes.measure(n.Standing().View, n.Standing().Self, time.Since(n.began), tables))
 			select {
 			case <-ctx.Done():
-			case <-tick.C:
+			case <-time.After(alarm.Together(gaugeEvery)):
 			}
 		}
 	}()

@@ -107,7 +107,8 @@ func (n *node) endIteration(tick bool, waking *waking) error {
 		n.store.Pace(n.core.Peek().Strain())
 		n.reviewLanes()
 		period, at := n.core.Peek().NextBeat()
-		n.tellBeat(period, n.began.Add(at))
+		n.tickCallers(period, n.began.Add(at))
+		n.tickHealth()
 	}
 	if tick && n.spread { // a tick is a meeting
 		n.checkpoint()

@@ -55,7 +55,7 @@ type node struct {
 	asks    asks
 	copies  sync.Map // of backups, from id to *shardCopy
 
-	tellBeat func(period time.Duration, at time.Time) // to the clients
+	tickCallers func(period time.Duration, at time.Time) // is given the beat
 
 	runner    runner
 	spreading spreading
@@ -68,13 +68,14 @@ type node struct {
 	migration   *migration
 	stopping    atomic.Bool // it has been told to leave or restart
 	closing     atomic.Bool
-	stuck       atomic.Bool  // the loop does not iterate
+	unticked    atomic.Int32 // the looks of watchLoop since the last tick
 	refusals    []refusal    // that wait for the first view
 	unnoted     atomic.Int64 // the events of NoteWaiting that it has yet to take
 	detours     atomic.Bool  // some peer has one
 	admitted    time.Time
 	settled     bool // the shards were in order once, or settleTime has passed
 	health      health
+	checkedAt   time.Duration // its last round
 	complain    rate.Sometimes
 }
 
@@ -202,7 +203,7 @@ func run(ctx context.Context, cfg Config) error {
 		Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting, Loader: &n.loader, Listen: cfg.HTTP,
 	})
-	n.tellBeat = handler.SetBeat
+	n.tickCallers = handler.Tick
 	defer drainRings(&cfg, listener.Addr().(*net.TCPAddr), handler)()
 	server := &http.Server{
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes, ConnState: meterHeaders(),
@@ -228,7 +229,7 @@ func run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("put the migrated store in force: %w", err)
 	}
 	go func() { failed <- n.loop(loopCtx) }()
-	go n.watchHealth(loopCtx)
+	go n.watchLoop(loopCtx)
 	cfg.Log.Info("node started", "id", cfg.Name, "peer", cfg.Advertise, "http", listener.Addr().String())
 
 	begin := (*control.Control).Restart
@@ -256,7 +257,7 @@ func run(ctx context.Context, cfg Config) error {
 		return errors.Join(err, ErrNotHandedOver)
 	case err = <-handedOver:
 	}
-	if n.stuck.Load() { // it would never close its streams, or leave the store
+	if n.stuck() { // it would never close its streams, or leave the store
 		return err
 	}
 	n.stopServing(server, handler)

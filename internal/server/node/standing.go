@@ -3,9 +3,10 @@ package node
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/alarm"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/server/httpapi"
 )
@@ -16,7 +17,7 @@ const settleTime = 3 * time.Second
 // Standing implements httpapi.Backend.
 func (n *node) Standing() *httpapi.Standing {
 	standing := n.standing.Load()
-	stuck, stopping := n.stuck.Load(), n.stopping.Load()
+	stuck, stopping := n.stuck(), n.stopping.Load()
 	if !stuck && !stopping {
 		return standing
 	}
@@ -27,30 +28,26 @@ func (n *node) Standing() *httpapi.Standing {
 	return &now
 }
 
-// watchHealth has the loop do a round of its health check at a steady pace, and notices when the loop does not get to it.
-func (n *node) watchHealth(ctx context.Context) {
-	ticker := time.NewTicker(roundEvery)
-	defer ticker.Stop()
-	var waited atomic.Int32 // rounds since one was posted, while that has not run
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		rounds := waited.Add(1)
-		n.stuck.Store(rounds > silentRounds)
-		if rounds == 1 {
-			n.poller.Post(func() {
-				waited.Store(0)
-				n.stuck.Store(false)
-				n.checkHealth()
-			})
-		}
+// A loop is stuck once it has had no tick for stuckLooks. They are counted and not timed, since a pause of the process is no fault of the loop's.
+const lookEvery, stuckLooks = 500 * time.Millisecond, 7
+
+func (n *node) watchLoop(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(alarm.Together(lookEvery)) {
+		n.unticked.Add(1)
 	}
 }
 
-// checkHealth runs on the core's goroutine.
+func (n *node) stuck() bool { return n.unticked.Load() >= stuckLooks }
+
+// tickHealth runs on the core's goroutine.
+func (n *node) tickHealth() {
+	n.unticked.Store(0)
+	if now := n.core.Peek().ProcessTime(); now-n.checkedAt >= roundEvery {
+		n.checkedAt = max(n.checkedAt+roundEvery, now-limits.Heartbeat)
+		n.checkHealth()
+	}
+}
+
 func (n *node) checkHealth() {
 	core, before := n.core.Enter(), n.health.trouble
 	if core.View() == nil {

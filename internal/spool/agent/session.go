@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/spool/drain"
 	"rove.example/rove/internal/spool/ring"
@@ -237,7 +238,7 @@ func (a *attempt) Progressed() {
 	p := a.progress()
 	far := p.Free-a.storedFree >= a.step()
 	if !far && a.storing == nil && a.stored != nil {
-		a.storing = time.AfterFunc(drain.Together(storeWithin), a.store)
+		a.storing = time.AfterFunc(alarm.Together(storeWithin), a.store)
 	}
 	a.tellProgress(&p)
 	a.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/model/clientproto"
 )
 
@@ -37,7 +38,7 @@ func (l *link) readAnswers() error {
 			l.drainer.pace.deciding.Store(types)
 			continue
 		case clientproto.Beat:
-			l.drainer.beat.Hear(payload, time.Since(epoch))
+			l.drainer.beat.Hear(payload, time.Since(alarm.Epoch))
 			continue
 		case clientproto.Questions:
 			if err := l.takeQuestions(payload); err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/model/clientproto"
 )
 
@@ -23,12 +24,6 @@ const (
 	// So many items pay for one look of the drainer's that finds none.
 	itemsForAPoll = 2
 )
-
-// epoch is the start of the clock by which drainers keep the beat.
-var epoch = time.Now()
-
-// Together returns the wait for the next multiple of an interval, at which all of a process's timers fire in one wake-up.
-func Together(interval time.Duration) time.Duration { return interval - time.Since(epoch)%interval }
 
 // batchInterval chooses the time between a link's batches. A write costs both ends more than the events in it,
 // so the slower the node answers, the fuller the batches get. It times one item at once, as TCP does.
@@ -83,7 +78,7 @@ type pace struct {
 	nextBatch atomic.Int64 // the earliest time to read the ring again
 	nextCut   atomic.Int64 // and for an event that can decide something to cut the user's Linger short
 	onBeat    atomic.Bool  // nobody waits, and the node knows that
-	chime     atomic.Pointer[chime]
+	chime     atomic.Pointer[alarm.Alarm]
 	deciding  atomic.Pointer[clientproto.TypeSet]
 }
 
@@ -108,7 +103,9 @@ func (s *Drainer) Arm() {
 }
 
 func (s *Drainer) lookAfter(wait time.Duration) {
-	if c := s.pace.chime.Load(); c == nil || !s.pace.onBeat.Load() || !c.set(wait) {
+	if c := s.pace.chime.Load(); c != nil && s.pace.onBeat.Load() {
+		c.Set(wait)
+	} else {
 		s.timer.Reset(wait)
 	}
 }
@@ -116,7 +113,7 @@ func (s *Drainer) lookAfter(wait time.Duration) {
 // keepBeat follows a look. A drainer with a process of its own gets a chime when it first goes on the beat.
 func (s *Drainer) keepBeat(onBeat bool) {
 	if onBeat && s.config.Beat == nil && s.pace.chime.Load() == nil {
-		s.pace.chime.Store(newChime(s.Wake))
+		s.pace.chime.Store(alarm.New(s.Wake))
 	}
 }
 
@@ -149,7 +146,7 @@ func (s *Drainer) untilBeat() (wait time.Duration, ok bool) {
 	if !s.pace.onBeat.Load() || s.config.Linger != 0 {
 		return 0, false
 	}
-	return s.beat.Wait(time.Since(epoch))
+	return s.beat.Wait(time.Since(alarm.Epoch))
 }
 
 // looksAgain takes note of a look at the ring, and reports whether to take the next one unasked.

@@ -170,7 +170,7 @@ func (s *Drainer) Run(ctx context.Context) {
 	defer s.timer.Stop()
 	defer func() {
 		if c := s.pace.chime.Load(); c != nil {
-			c.close()
+			c.Close()
 		}
 	}()
 	defer s.notesTimer.Stop()

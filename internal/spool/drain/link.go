@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/model/clientproto"
 )
 
@@ -355,7 +356,7 @@ func (l *link) check() {
 	}
 	wait := tick
 	if l.stalled == 0 && l.headAge == 0 && l.later.empty() { // nothing counts against the node yet
-		wait = (Together(tick)+tick/2)%tick + tick/2
+		wait = (alarm.Together(tick)+tick/2)%tick + tick/2
 	}
 	l.watch.Reset(wait)
 }

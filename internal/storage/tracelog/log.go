@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/sys/blockio"
 )
@@ -175,7 +176,7 @@ func (l *Log) handOver() {
 // run is the one goroutine that writes.
 func (l *Log) run() {
 	defer close(l.stopped)
-	tick := time.NewTicker(flushEvery)
+	tick := time.NewTimer(alarm.Together(flushEvery))
 	defer tick.Stop()
 	for {
 		select {
@@ -189,6 +190,7 @@ func (l *Log) run() {
 			l.files.kept.keep(s)
 			l.files.expire()
 		case <-tick.C:
+			tick.Reset(alarm.Together(flushEvery))
 			l.write(true)
 			l.files.tidy()
 			l.files.kept.tidy()

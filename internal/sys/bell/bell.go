@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"rove.example/rove/internal/sys/thread"
 )
@@ -25,7 +26,9 @@ type Bell struct {
 	in, out *os.File
 	state   atomic.Int32
 
-	heard [1]byte // belongs to the waiter
+	// These belong to the waiter.
+	heard [1]byte
+	watch thread.Watch
 }
 
 // NewBlocking returns a bell whose waiter keeps its thread, and so needs nothing of the scheduler to go on.
@@ -48,14 +51,17 @@ func (b *Bell) Ring() {
 	}
 }
 
-// Wait returns once Ring has been called since it last returned.
-func (b *Bell) Wait() (err error) {
+// Wait returns once Ring has been called since it last returned, or else after a limit, unless that is 0.
+func (b *Bell) Wait(limit time.Duration) (rang bool, err error) {
 	thread.Yield()
 	if b.state.CompareAndSwap(quiet, awaited) {
+		if limit > 0 && !b.watch.Await(b.out.Fd(), limit) && b.state.CompareAndSwap(awaited, quiet) {
+			return false, nil
+		}
 		err = thread.Read(b.out.Fd(), b.heard[:])
 	}
 	b.state.Store(quiet)
-	return err
+	return true, err
 }
 
 // Close frees the pipe.

@@ -3,6 +3,7 @@ package bell
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestNoRingIsLost(t *testing.T) {
@@ -21,15 +22,22 @@ func TestNoRingIsLost(t *testing.T) {
 		}
 	}()
 	for round := int64(1); round <= rounds; round++ {
-		if err := b.Wait(); err != nil || sent.Load() != round {
+		rang, err := b.Wait(time.Duration(round%3) * time.Microsecond) // limits run out as it rings
+		for err == nil && !rang {
+			rang, err = b.Wait(time.Microsecond)
+		}
+		if err != nil || sent.Load() != round {
 			t.Fatalf("wait %d ended after %d rings: %v", round, sent.Load(), err)
 		}
 		taken <- struct{}{}
 	}
+	if rang, err := b.Wait(time.Millisecond); rang || err != nil {
+		t.Errorf("it rang by itself: %v", err)
+	}
 	if err := b.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if b.Wait() == nil {
+	if _, err := b.Wait(0); err == nil {
 		t.Error("a closed bell rang")
 	}
 	b.Ring()

@@ -3,7 +3,10 @@ package thread
 import (
 	"strconv"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 //go:linkname enterBlockingCall runtime.entersyscallblock
@@ -29,6 +32,22 @@ func Read(fd uintptr, b []byte) error {
 	for {
 		if _, errno := block(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), 0); errno != syscall.EINTR {
 			return errorOf(errno)
+		}
+	}
+}
+
+// Watch is the arguments of a wait. It must lie in the heap.
+type Watch struct {
+	fd   unix.PollFd
+	left unix.Timespec
+}
+
+// Await reports whether a descriptor could be read, or has failed, within a limit.
+func (w *Watch) Await(fd uintptr, limit time.Duration) bool {
+	w.fd, w.left = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(limit))
+	for {
+		if n, errno := block(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&w.fd)), 1, uintptr(unsafe.Pointer(&w.left)), 0); errno != syscall.EINTR {
+			return n != 0
 		}
 	}
 }
