@@ -4,12 +4,12 @@ import (
 	"context"
 	"maps"
 	"net/http"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
 
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
@@ -18,14 +18,15 @@ import (
 
 // metrics holds the few counters that the interface keeps itself. The rest is read at each scrape.
 type metrics struct {
-	handler  http.Handler
+	registry *prometheus.Registry
 	refusals *prometheus.CounterVec
 	streams  prometheus.Gauge
 	brief    prometheus.Counter
 }
 
-func newMetrics(s *Server) *metrics {
+func newMetrics() *metrics {
 	m := &metrics{
+		registry: prometheus.NewRegistry(),
 		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "rove_http_refusals_total", Help: "Calls answered with an error."}, []string{"code"}),
 		streams:  prometheus.NewGauge(prometheus.GaugeOpts{Name: "rove_client_streams", Help: "Open streams from client libraries."}),
 		brief:    prometheus.NewCounter(prometheus.CounterOpts{Name: "rove_http_crowded_total", Help: "Connections that could not stay open, for want of descriptors."}),
@@ -33,20 +34,22 @@ func newMetrics(s *Server) *metrics {
 	for code := range statusOf {
 		m.refusals.WithLabelValues(string(code))
 	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.refusals, m.streams, m.brief, scraper{s},
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	m.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true})
+	m.registry.MustRegister(m.refusals, m.streams, m.brief, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
-// scraper is an unchecked collector, since its series follow the rules.
-type scraper struct{ server *Server }
+func (s *Server) getMetrics(w http.ResponseWriter, _ *http.Request) {
+	p := page{}
+	s.scrape(p)
+	w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+	families, _ := s.metrics.registry.Gather() // it returns all that it could read
+	for _, family := range families {
+		_, _ = expfmt.MetricFamilyToText(w, family) // the caller has gone
+	}
+	p.writeTo(w)
+}
 
-func (scraper) Describe(chan<- *prometheus.Desc) {}
-
-func (c scraper) Collect(out chan<- prometheus.Metric) {
-	s, page := c.server, page(out)
+func (s *Server) scrape(page page) {
 	standing := s.backend.Standing()
 	page.gauge("rove_build_info", "The node's version.", 1, "version", s.options.Version)
 	page.gauge("rove_ready", "1 if this node can get events acknowledged, as in /readyz.", oneIf(standing.unfit() == ""))
@@ -76,7 +79,7 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 		page.cluster(standing)
 	}
 	if listsRules(standing) {
-		page.triggers(s.seen.refresh(s.ctx, s.backend), slices.DeleteFunc(s.describeRules(standing), func(r schema.RuleStatus) bool { return r.Shadow }))
+		page.triggers(s.seen.refresh(s.ctx, s.backend), s.seen, standing.Rules)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, statsTimeout)
 	defer cancel()
@@ -106,36 +109,14 @@ func oneIf(b bool) float64 {
 	return 0
 }
 
-// page takes the samples of one scrape. Labels come as name, value, name, value.
-type page chan<- prometheus.Metric
-
-func (p page) gauge(name, help string, value float64, labels ...string) {
-	p.sample(prometheus.GaugeValue, name, help, value, labels)
-}
-
-func (p page) counter(name, help string, value uint64, labels ...string) {
-	p.sample(prometheus.CounterValue, name, help, float64(value), labels)
-}
-
-func (p page) sample(kind prometheus.ValueType, name, help string, value float64, labels []string) {
-	constant := prometheus.Labels{}
-	for i := 0; i < len(labels); i += 2 {
-		constant[labels[i]] = labels[i+1]
-	}
-	desc := prometheus.NewDesc(name, help, nil, constant)
-	metric, err := prometheus.NewConstMetric(desc, kind, value)
-	if err != nil {
-		metric = prometheus.NewInvalidMetric(desc, err)
-	}
-	p <- metric
-}
-
 // triggers calls none unseen unless the node has read the cluster's types.
-func (p page) triggers(read bool, rules []schema.RuleStatus) {
-	for _, rule := range rules {
-		if read || rule.Seen {
-			p.gauge("rove_rule_trigger_seen", "1 if any node has had an event of a type that triggers the rule.",
-				oneIf(rule.Seen), "entity", rule.Entity, "rule", rule.Rule)
+func (p page) triggers(read bool, seen *seenTypes, set *rules.Set) {
+	for _, entity := range set.Entities() {
+		for _, rule := range entity.Rules {
+			triggers, _ := typesOf(rule)
+			if came := seen.triggerSeen(entity.Name, triggers); !rule.Shadow && (read || came) {
+				p.gauge("rove_rule_trigger_seen", "1 if any node has had an event of a type that triggers the rule.", oneIf(came), "entity", entity.Name, "rule", rule.Name)
+			}
 		}
 	}
 }
@@ -150,7 +131,7 @@ func (p page) cluster(standing *Standing) {
 		if n.ID == state.Self {
 			for cause := cluster.SlowDisk; cause <= cluster.SlowLink; cause++ {
 				p.gauge("rove_node_slow", "1 if the cluster works around this node, because it is far slower than the others.",
-					oneIf(n.Slow == cause.String()), "node", n.ID, "cause", cause.String())
+					oneIf(n.Slow == cause.String()), "cause", cause.String(), "node", n.ID)
 			}
 		}
 	}
@@ -179,7 +160,7 @@ func (p page) stats(s *schema.Stats) {
 	p.counter("rove_bad_messages_total", "Peer messages refused as malformed or foreign.", s.BadMessages)
 	p.counter("rove_peer_sent_bytes_total", "Bytes sent to other nodes.", s.PeerSentBytes)
 	p.counter("rove_syncs_total", "Syncs of the write-ahead log.", s.Syncs)
-	p.sample(prometheus.CounterValue, "rove_sync_seconds_total", "Time spent in those syncs.", s.SyncSeconds, nil)
+	p.family("rove_sync_seconds_total", "counter", "Time spent in those syncs.").add("", s.SyncSeconds)
 	p.gauge("rove_events_waiting", "Events taken in and not yet answered.", float64(s.EventsWaiting))
 	p.gauge("rove_monitors_in_flight", "Monitors being fetched or committed.", float64(s.KeysInFlight))
 	p.gauge("rove_monitors_resident", "Monitors staying at this node.", float64(s.Resident))
@@ -191,13 +172,21 @@ func (p page) stats(s *schema.Stats) {
 
 // verdicts gives every rule its zeros, or Prometheus would miss the increase to its first violation.
 func (p page) verdicts(standing *Standing, published map[request.RuleReason]uint64) {
-	counts := map[request.RuleReason]uint64{}
+	unlisted := maps.Clone(published)
+	list := func(key request.RuleReason) {
+		const name, help = "rove_verdicts_total", "Verdicts that this node published as a home."
+		if delete(unlisted, key); key.Outcome == verdict.Inconclusive {
+			p.counter(name, help, published[key], "entity", key.Entity, "outcome", key.Outcome.String(), "reason", key.Reason.String(), "rule", key.Rule)
+		} else {
+			p.counter(name, help, published[key], "entity", key.Entity, "outcome", key.Outcome.String(), "rule", key.Rule)
+		}
+	}
 	zeros := func(entity, rule string) {
 		for _, outcome := range []verdict.Outcome{verdict.Satisfied, verdict.Violated} {
-			counts[request.RuleReason{RuleOutcome: request.RuleOutcome{Entity: entity, Rule: rule, Outcome: outcome}}] = 0
+			list(request.RuleReason{RuleOutcome: request.RuleOutcome{Entity: entity, Rule: rule, Outcome: outcome}})
 		}
 		for _, reason := range []verdict.Reason{verdict.MissingEvent, verdict.Overdue, verdict.Unsure} { // the others are too rare to be worth a series each
-			counts[request.RuleReason{RuleOutcome: request.RuleOutcome{Entity: entity, Rule: rule, Outcome: verdict.Inconclusive}, Reason: reason}] = 0
+			list(request.RuleReason{RuleOutcome: request.RuleOutcome{Entity: entity, Rule: rule, Outcome: verdict.Inconclusive}, Reason: reason})
 		}
 	}
 	if listsRules(standing) {
@@ -210,14 +199,9 @@ func (p page) verdicts(standing *Standing, published map[request.RuleReason]uint
 			}
 		}
 	}
-	maps.Copy(counts, published)
-	for key, n := range counts {
-		labels := []string{"entity", key.Entity, "rule", key.Rule, "outcome", key.Outcome.String()}
-		if key.Outcome == verdict.Inconclusive {
-			labels = append(labels, "reason", key.Reason.String())
-		}
+	for key := range unlisted {
 		if !key.Shadow { // no alert may follow from it
-			p.counter("rove_verdicts_total", "Verdicts that this node published as a home.", n, labels...)
+			list(key)
 		}
 	}
 }

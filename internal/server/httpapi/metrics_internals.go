@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
-
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 )
@@ -53,15 +51,4 @@ func (p page) internals(view *cluster.View, in *request.Internals) {
 	p.counter(dropped, help, in.Unserved, "cause", "shard_busy")
 	p.counter(dropped, help, in.FramesUnsent, "cause", "peer_unreachable")
 	p.counter(dropped, help, in.FramesUnread, "cause", "disk_behind")
-}
-
-func (p page) histogram(name, help string, h *request.Histogram) {
-	buckets, count := map[float64]uint64{}, uint64(0)
-	for i, n := range h.Buckets {
-		count += n
-		if i < len(h.Buckets)-1 {
-			buckets[h.Bound(i).Seconds()] = count
-		}
-	}
-	p <- prometheus.MustNewConstHistogram(prometheus.NewDesc(name, help, nil, nil), count, h.Sum.Seconds(), buckets)
 }

@@ -117,7 +117,7 @@ func New(b Backend, o Options) *Server {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ingest = ingest.New(s.ctx, streamNode{b, s}, o.Poller, s.log)
 	s.rings = agent.New(s.ctx, s.log)
-	s.metrics = newMetrics(s)
+	s.metrics = newMetrics()
 	s.addRoutes()
 	b.Handle(statsTopic, s.answerStats)
 	b.Handle(prepareTopic, s.answerPrepare)
@@ -191,7 +191,7 @@ func (s *Server) routes() map[string]methods {
 		removePath:                    {post: s.asChange(s.postRemove)},
 		"/v1/cluster/finalize":        {post: s.asChange(s.postFinalize)},
 		"/v1/openapi.yaml":            {get: getOpenAPI},
-		"/metrics":                    {get: s.metrics.handler.ServeHTTP},
+		"/metrics":                    {get: s.getMetrics},
 		readyPath:                     {get: s.asJSON(s.getReady)},
 	}
 }
