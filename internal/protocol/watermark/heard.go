@@ -140,7 +140,7 @@ func (h *hearing) take(w *Word, view *cluster.View) {
 	if h.nodes == nil {
 		h.nodes = map[cluster.NodeID]heardNode{}
 	}
-	through, pending := never, view.Timeouts.Pending
+	through, bequeathed, pending := never, never, view.Timeouts.Pending
 	for i := range view.Nodes {
 		n := &view.Nodes[i]
 		was := h.nodes[n.ID]
@@ -158,12 +158,19 @@ func (h *hearing) take(w *Word, view *cluster.View) {
 		if is.counts = n.Working() || w.round < until; is.counts {
 			through = min(through, is.through)
 		}
+		if is.counts && is.left {
+			bequeathed = min(bequeathed, is.through)
+		}
 		if was.counts && !is.counts && !is.left {
 			h.lose(was.through, min(until, w.round), pending)
 		}
 		h.nodes[n.ID] = is
 	}
 	for id, was := range h.nodes {
+		if was.through > bequeathed { // it may be an heir, whose earlier words say nothing of the senders that it has now
+			was.through = bequeathed
+			h.nodes[id] = was
+		}
 		if len(h.nodes) > len(view.Nodes) && view.Node(id) == nil {
 			if delete(h.nodes, id); was.counts && !was.left {
 				h.lose(was.through, w.round, pending)
