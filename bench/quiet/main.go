@@ -39,8 +39,9 @@ const warmUp = 30_000
 var (
 	tree     = flag.String("tree", ".", "the checkout to measure")
 	duration = flag.Duration("for", 8*time.Second, "length of each rate's run")
-	only     = flag.String("only", "", "run one language alone, and show the nodes' CPU too")
-	rates    = []int{25, 100, 500}
+	only     = flag.String("only", "", "run one language alone, and show its node's CPU too")
+	copies   = flag.Int("copies", 1, "how many of each program share the node")
+	rates    = flag.String("rates", "25,100,500", "each program's events a second")
 )
 
 func main() {
@@ -78,10 +79,14 @@ func run(ctx context.Context) error {
 		"Node.js": {"node", out + "/testdata/quiet.mjs", root},
 		"Java":    {"java", "-cp", out + "/classes", "Quiet"},
 	} {
-		cmd := exec.CommandContext(ctx, command[0], command[1:]...)
-		cmd.Env = append(cmd.Environ(), "ROVE_URL="+strings.Join(cluster.URLs(), ","), "PYTHONPATH="+root+"/clients/python/src")
+		var cmds []*exec.Cmd
+		for range *copies {
+			cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+			cmd.Env = append(cmd.Environ(), "ROVE_URL="+strings.Join(cluster.URLs(), ","), "PYTHONPATH="+root+"/clients/python/src")
+			cmds = append(cmds, cmd)
+		}
 		if *only == "" || *only == name {
-			all.Go(func() error { return measure(name, cmd, cluster) })
+			all.Go(func() error { return measure(name, cmds, cluster) })
 		}
 	}
 	return all.Wait()
@@ -100,55 +105,73 @@ func build(ctx context.Context, root, out string) error {
 	return cmd.Run()
 }
 
-// measure prints a program's µs for an event at each rate.
-func measure(name string, cmd *exec.Cmd, cluster *local.Cluster) error {
-	var acked bytes.Buffer
-	cmd.Stdout, cmd.Stderr = &acked, os.Stderr
-	input, err := cmd.StdinPipe()
-	if err == nil {
-		err = cmd.Start()
+// program is one that runs.
+type program struct {
+	*exec.Cmd
+	input io.WriteCloser
+	acked bytes.Buffer
+	sent  int
+}
+
+// measure prints the µs for an event at each rate, of some programs and of the node beside them.
+func measure(name string, cmds []*exec.Cmd, cluster *local.Cluster) (err error) {
+	var programs []*program
+	for _, cmd := range cmds {
+		p := &program{Cmd: cmd}
+		cmd.Stdout, cmd.Stderr = &p.acked, os.Stderr
+		if p.input, err = cmd.StdinPipe(); err == nil {
+			err = cmd.Start()
+		}
+		if err != nil {
+			return err
+		}
+		programs = append(programs, p)
 	}
-	if err != nil {
-		return err
+	used := func() (own, node time.Duration) {
+		for _, p := range programs {
+			own += cpuTime(p.Process.Pid)
+		}
+		return own, cpuTime(cluster.Nodes[0].PID())
 	}
-	sent := 0
-	feed := func(count int, gap time.Duration, emits bool) (own, nodes time.Duration) {
-		ownBefore, nodesBefore, began := cpuTime(cmd.Process.Pid), nodesTime(cluster), time.Now()
-		for i := range count {
+	feed := func(count int, gap time.Duration, emits bool) (own, node time.Duration) {
+		ownBefore, nodeBefore := used()
+		count, gap = count*len(programs), gap/time.Duration(len(programs))
+		for i, began := 0, time.Now(); i < count; i++ {
 			time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
-			line := "\n"
+			p, line := programs[i%len(programs)], "\n"
 			if emits {
-				line, sent = fmt.Sprintln(name, sent), sent+1
+				line = fmt.Sprintln(name, p.Process.Pid, p.sent)
+				p.sent++
 			}
-			_, _ = io.WriteString(input, line) // the count of acknowledgements shows a failure
+			_, _ = io.WriteString(p.input, line) // the count of acknowledgements shows a failure
 		}
 		time.Sleep(time.Second)
-		return (cpuTime(cmd.Process.Pid) - ownBefore) / time.Duration(count), (nodesTime(cluster) - nodesBefore) / time.Duration(count)
+		own, node = used()
+		return (own - ownBefore) / time.Duration(count), (node - nodeBefore) / time.Duration(count)
 	}
-	feed(warmUp, 200*time.Microsecond, true)
+	feed(warmUp / *copies, 200*time.Microsecond*time.Duration(*copies), true)
 	row := name + ":"
-	for _, rate := range rates {
+	for _, text := range strings.Split(*rates, ",") {
+		rate, err := strconv.Atoi(text)
+		if err != nil || rate < 1 {
+			return fmt.Errorf("%q is no rate", text)
+		}
 		count, gap := int(duration.Seconds())*rate, time.Second/time.Duration(rate)
-		own, nodes := feed(count, gap, true)
-		ownIdle, nodesIdle := feed(count, gap, false)
+		own, node := feed(count, gap, true)
+		ownIdle, nodeIdle := feed(count, gap, false)
 		if row += fmt.Sprintf(" %d µs at %d/s", (own - ownIdle).Microseconds(), rate); *only != "" {
-			row += fmt.Sprintf(" (nodes %d)", (nodes - nodesIdle).Microseconds())
+			row += fmt.Sprintf(" (node %d)", (node - nodeIdle).Microseconds())
 		}
 		row += ","
 	}
-	input.Close()
-	if err := cmd.Wait(); err != nil || strings.TrimSpace(acked.String()) != strconv.Itoa(sent) {
-		return fmt.Errorf("%s got %q of %d events acknowledged, and ended with %w", name, acked.String(), sent, err)
+	for _, p := range programs {
+		p.input.Close()
+		if err := p.Wait(); err != nil || strings.TrimSpace(p.acked.String()) != strconv.Itoa(p.sent) {
+			return fmt.Errorf("%s got %q of %d events acknowledged, and ended with %w", name, p.acked.String(), p.sent, err)
+		}
 	}
 	fmt.Println(strings.TrimSuffix(row, ","))
 	return nil
-}
-
-func nodesTime(cluster *local.Cluster) (sum time.Duration) {
-	for _, node := range cluster.Nodes {
-		sum += cpuTime(node.PID())
-	}
-	return sum
 }
 
 // cpuTime reads a process's clock, as Linux numbers it. Unlike the count in /proc, it is not rounded to ticks.
