@@ -257,6 +257,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [few-holders](few-holders.md) | How a large cluster chooses the nodes that store its shards. | current |
 | [the-commit-path](the-commit-path.md) | What a commit costs its host and its home, and why hosts still keep states. | current |
 | [ticking-what-is-due](ticking-what-is-due.md) | Which shards a tick visits. | current |
+| [an-idle-node](an-idle-node.md) | What wakes a node that has no events, and how it dozes. | current |
+| [a-small-host](a-small-host.md) | The memory and CPU of a node with no shards and 3,000 rules. | current |
 | [wake-ups](wake-ups.md) | What wakes a quiet node. | in part superseded by [beat](beat.md) |
 | [beat](beat.md) | One beat for the whole cluster, in place of eight ways of batching. | current |
 
