@@ -53,9 +53,13 @@ type voice struct {
 	round  time.Duration // or 0 if it never was
 	silent time.Duration
 	down   bool // in the view
+	// onPlan says that it has left or is restarting. It has answered all its events, but it refused those of its last moments.
+	onPlan bool
 }
 
-func (v voice) lapsed() bool { return v.silent >= limits.RefusedLease }
+func (v voice) lapsed() bool {
+	return v.silent >= limits.RefusedLease || v.onPlan && v.silent >= limits.DeadlineGrace
+}
 
 func (s *standing) hasLapsed(id cluster.NodeID) bool { return s.voices[id].lapsed() }
 
@@ -96,8 +100,6 @@ func (s *standing) listen(w *Word, view *cluster.View) (oldest time.Duration) {
 		switch {
 		case w.has(n.ID) && w.round > v.round:
 			v.round, v.silent = w.round, s.newest-w.round
-		case n.State == cluster.Left || down && n.Restarting: // it has answered all its events
-			v.silent = limits.RefusedLease
 		case down:
 			v.silent = max(v.silent+gap, s.newest-max(v.round, n.GoneAt))
 		case v.down && v.lapsed():
@@ -105,7 +107,7 @@ func (s *standing) listen(w *Word, view *cluster.View) (oldest time.Duration) {
 		default:
 			v.silent += gap
 		}
-		v.down = down
+		v.down, v.onPlan = down, n.State == cluster.Left || down && n.Restarting
 		s.voices[n.ID] = v
 		if !v.lapsed() {
 			oldest = min(oldest, cmp.Or(v.round, s.leaseStart()))
