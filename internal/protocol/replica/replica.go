@@ -95,7 +95,9 @@ func (r *Replica) Clear() {
 
 // ApplyEntry applies the next committed entry. It decodes it into e, and the header that it writes into h, which are both empty.
 func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) {
-	r.tail.pop(r.disk)
+	if r.tail.pop(r.disk); r.Wants < cluster.States && len(r.tail.entries) > 0 {
+		r.Truncated() // its values may build on this entry's state, which the tables don't keep
+	}
 	r.releaseRetained()
 	if r.Wants != cluster.Nothing {
 		r.applyToTables(index, encoded, e, h)
