@@ -53,13 +53,11 @@ type voice struct {
 	round  time.Duration // or 0 if it never was
 	silent time.Duration
 	down   bool // in the view
-	// onPlan says that it has left or is restarting. It has answered all its events, but it refused those of its last moments.
-	onPlan bool
+	// excused says that it has left or is restarting, and that the senders which it refused last have had their time.
+	excused bool
 }
 
-func (v voice) lapsed() bool {
-	return v.silent >= limits.RefusedLease || v.onPlan && v.silent >= limits.DeadlineGrace
-}
+func (v voice) lapsed() bool { return v.excused || v.silent >= limits.RefusedLease }
 
 func (s *standing) hasLapsed(id cluster.NodeID) bool { return s.voices[id].lapsed() }
 
@@ -107,7 +105,7 @@ func (s *standing) listen(w *Word, view *cluster.View) (oldest time.Duration) {
 		default:
 			v.silent += gap
 		}
-		v.down, v.onPlan = down, n.State == cluster.Left || down && n.Restarting
+		v.down, v.excused = down, (n.State == cluster.Left || down && n.Restarting) && s.newest-n.GoneAt >= limits.DeadlineGrace
 		s.voices[n.ID] = v
 		if !v.lapsed() {
 			oldest = min(oldest, cmp.Or(v.round, s.leaseStart()))

@@ -165,6 +165,7 @@ const (
 	fromCarrier
 	toHeir   // this is no word, but a roster. It needs format 6
 	toKeeper // likewise, with only the names that are kept in case their node is lost
+	lastWord // see farewell.go
 )
 
 // append encodes a word that has been shortened. Its nodes go as runs of ids. Only format 5 reads the fifth time and the third flag.
@@ -206,7 +207,7 @@ const maxNodes = 1 << 16
 // readWord decodes what follows the kind.
 func readWord(fields []byte, view *cluster.View) (*Word, leg, error) {
 	r := codec.NewReader(fields)
-	on := leg(r.Below(int(fromCarrier) + 1))
+	on := leg(r.Below(int(lastWord) + 1))
 	crowded, w := r.Bool(), newWord(peerproto.ReadTime(&r), view)
 	w.crowded = crowded
 	w.through, w.unread, w.due, _ = peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r)

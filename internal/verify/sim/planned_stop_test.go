@@ -19,14 +19,16 @@ func (s *stage) handOver(n *Node, begin func(*control.Control)) {
 // A node turns senders away in its last moments, when no round asks for its word any more. They try again after a second.
 func TestADeadlineWaitsForAnAnswerThatAStoppingNodeHasRefused(t *testing.T) {
 	for name, begin := range map[string]func(*control.Control){"a restart": (*control.Control).Restart, "a leave": (*control.Control).Leave} {
-		for _, within := range []time.Duration{300 * ms, 600 * ms} {
-			t.Run(fmt.Sprint(name, " ", within), func(t *testing.T) {
+		for _, farewell := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", farewell ", farewell), func(t *testing.T) {
 				s := raceStage(t)
 				n := s.followingSpare()
-				s.putRules("{entity: " + Entity + ", rules: [{name: answered, when: ask, expect: answer, within: " + within.String() + "}]}")
+				s.putRules("{entity: " + Entity + ", rules: [{name: answered, when: ask, expect: answer, within: 300ms}]}")
 				s.handOver(n, begin)
 				s.ack(s.home, askEvent)
-				n.Refuse(0, answerEvent)
+				if n.Refuse(0, answerEvent); farewell {
+					n.Do((*core.Core).Farewell)
+				}
 				n.Kill()
 				s.Run(time.Second)
 				s.ack(s.home, answerEvent)

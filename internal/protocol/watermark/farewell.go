@@ -1,0 +1,49 @@
+package watermark
+
+import (
+	"maps"
+	"slices"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
+)
+
+// A node that stops on plan turns senders away in its last moments, so its silence holds all keys for limits.DeadlineGrace.
+// Its heirs spare the others that wait: they repeat its last word, which names only the keys that it has refused.
+
+// Farewell is due once this node refuses no more events, since no sender can reach it.
+func (n *Node) Farewell(m Moment) {
+	if m.View.Format < cluster.SixthFormat {
+		return
+	}
+	w := newWord(m.Now, m.View)
+	w.nodes = []cluster.NodeID{m.Self}
+	n.Speak(w)
+	n.speak(w, m.Now)
+	w.shorten(usualRoom)
+	n.send(w, lastWord, n.heirsOf(m.Self)...)
+}
+
+func (r *rounds) keepLastWord(from cluster.NodeID, w *Word) {
+	if w.through > w.round {
+		w.through = never
+	}
+	if w.unread > w.round {
+		w.unread = never
+	}
+	if w.due = never; r.lastWords == nil {
+		r.lastWords = map[cluster.NodeID]*Word{}
+	}
+	r.lastWords[from] = w
+}
+
+// repeatLastWords adds them to this node's own, unless their nodes work again.
+func (r *rounds) repeatLastWords(w *Word, m Moment) {
+	for _, id := range slices.Sorted(maps.Keys(r.lastWords)) {
+		if last := r.lastWords[id]; m.Now-last.round > limits.DeadlineGrace {
+			delete(r.lastWords, id)
+		} else if !m.View.Node(id).Working() {
+			w.merge(last)
+		}
+	}
+}
