@@ -104,7 +104,7 @@ The next 6,500 seeds showed a third cause four times, up to 1.2 s late. While th
 They also showed that pings which are held up for a second pass for a lead, so that bound ends at 0.25 s.
 After that no late answer passed in 7,800 seeds. Four of them had an answer `overdue` that was timely by 0.5 to 0.6 s, each after leaps of clocks that added up to 0.45 s or more. The promise allows that, and the oracle does not.
 One of 3,900 further seeds then passed an answer 0.9 s late. A node had run on through an outage, and kept a trigger with a stamp from its own time. A node that finds itself ahead now counts that against the triggers that it holds.
-In 8,000 more, two passed an answer 0.6 and 0.7 s later than the oracle allows. In both, no node worked for that time, but the oracle counts a paused voter as running, even if it loses power before it wakes. We left the oracle as it is.
+In 8,000 more, two passed an answer 0.6 and 0.7 s later than the oracle allows. In both, no node worked for that time, but the oracle counts a paused voter as running, even if it loses power before it wakes. The oracle [now allows for that](bugs/time-without-most-voters.md).
 Five had a timely answer `overdue`, which we did not trace. Three of them had leaps.
 
 For an answer that overtakes its trigger, the home's old state shows no cutoff. Three ways to find such commits were weighed on paper.

@@ -12,8 +12,6 @@ type Clock struct {
 	Ahead, Behind time.Duration
 	// SteadySince is a time since which cluster time has neither stood still nor gone back. No age may date an event before it.
 	SteadySince time.Duration
-	// Stood is for how long it has stood still between SavedAt and then, by the wall clock of a node that ran before. Any other has 0.
-	Stood, SavedAt time.Duration
 	// Led says that the node hears a leader, so that the voters' disks keep up with its time.
 	Led bool
 }

@@ -13,6 +13,7 @@ type Settings struct {
 	Timeouts    Timeouts     `proto:"2"`
 	Histories   []History    `proto:"8"`
 	Gaps        []Gap        `proto:"12"`
+	Outages     Outages      `proto:"210"`
 	Branches    []Branch     `proto:"41"`
 	Withdrawals []Withdrawal `proto:"20"`
 	Retentions  []Retention  `proto:"21"`

@@ -38,7 +38,8 @@ type Config struct {
 	Timeouts cluster.Timeouts
 	// NotBefore is the last cluster time that this node wrote down elsewhere. After a
 	// power cut, time goes on from there, and not from the last change of the view.
-	NotBefore time.Duration
+	NotBefore  time.Duration
+	SavedClock SavedClock
 	// Restored is set if an operator has marked this disk as one from a backup. It is called once the saved state says so too.
 	Restored func()
 	// Keeps means that the process has started with logs or tables of shards.

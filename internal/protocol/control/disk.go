@@ -101,6 +101,7 @@ func (c *Control) load(blob []byte) error {
 	}
 	c.missed, c.lineage, c.pledge.identity = saved.Missed, saved.Lineage, saved.Pledge
 	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
+	c.clock.saved = c.cfg.SavedClock.later(-c.now)
 	if saved.Restore.Pending {
 		c.cluster, c.prepared = markedAs(c.cluster), saved.Restore.Prepared
 	}

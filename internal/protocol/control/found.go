@@ -166,7 +166,7 @@ func (c *Control) join(id uint64, clock time.Duration) {
 	c.clock.noteBreak(c.now)
 	c.founding, c.voter, c.leader, c.recovery, c.pledge, c.missed = founding{}, voter{}, nil, nil, pledge{}, missed{}
 	c.follower = follower{heard: c.now}
-	c.clock.term, c.clock.disputedIn, c.clock.slowedFrom, c.disk.clockTerm = 0, 0, 0, 0
+	c.clock.term, c.clock.disputedIn, c.clock.slowedFrom, c.clock.saved, c.disk.clockTerm = 0, 0, 0, SavedClock{}, 0
 }
 
 // findCluster has a node join the first cluster that it hears of. It leaves one that never committed anything, as when a founder crashed half-way and founded again.

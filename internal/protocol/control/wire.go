@@ -86,6 +86,7 @@ type message struct {
 	Seeds    uint64   `proto:"40"` // see cluster.Settings
 	// SteadySince is that of cluster.Clock, and 0 from an earlier release.
 	SteadySince time.Duration `proto:"200"`
+	Saved       *SavedClock   `proto:"210"`
 
 	Ancestor    uint64 `proto:"600"` // see cluster.Settings
 	Predecessor uint64 `proto:"601"`
@@ -131,7 +132,7 @@ func (c *Control) newMessage(k kind, body any) message {
 	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.agreedTime(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
 	m.Line, m.Led, m.Ruled, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.clock.term
 	m.Branch, m.SteadySince, m.Ancestor = c.state.Branch(), c.clock.steadySince, c.state.Ancestor
-	m.Unconfirmed = c.state.AwaitsConfirmation()
+	m.Unconfirmed, m.Saved = c.state.AwaitsConfirmation(), c.savedClock()
 	if k == kindRefer || k == kindForeign || k == kindTwin { // no others pass between twins
 		m.Seeds, m.Predecessor = c.state.Seeds, c.state.Predecessor
 	}

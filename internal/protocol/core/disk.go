@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -18,8 +19,6 @@ const (
 	// Cluster time is saved this often while there are other writes, and while there are none.
 	// The idle writes also show within seconds that a disk hangs.
 	busyClock, idleClock = 500 * time.Millisecond, control.ClockLag - 500*time.Millisecond
-	// Some node saves it every timedClock. Time that a power cut takes back is time in which a late answer passes.
-	timedClock = 250 * time.Millisecond
 	// probeClock applies to a node that waits for seats. It writes nothing else, and must not get them with a disk that hangs.
 	probeClock = 100 * time.Millisecond
 )
@@ -89,7 +88,7 @@ func (d *nodeDisk) saved(kind byte) []byte {
 // saveClock keeps a power cut from turning cluster time back, which would put off every deadline.
 func (d *nodeDisk) saveClock(now time.Duration, wall func() time.Time, probe bool, timed func() bool) {
 	if age := now - d.clock; age >= idleClock || age >= busyClock && d.written > d.clockAt ||
-		probe && age >= probeClock && d.written == d.synced || age >= timedClock && timed() {
+		probe && age >= probeClock && d.written == d.synced || age >= limits.SaveClock && timed() {
 		d.clock, d.clockAt = now, d.save(recordClock, codec.Fixed64(peerproto.AppendTime(nil, now), uint64(wall().Add(-now).UnixNano())))
 	}
 }
@@ -109,11 +108,12 @@ func (c *Core) forgetClock() {
 	c.env.Now = 0
 }
 
-// savedEpoch is when cluster time was 0, by the wall clock as the disk last saw it. It is the zero time if an earlier release wrote that.
-func (d *nodeDisk) savedEpoch() time.Time {
+// savedClock needs the wall clock's time at cluster time 0, which an earlier release did not write.
+func (d *nodeDisk) savedClock(wall func() time.Time) control.SavedClock {
 	r := codec.NewReader(d.saved(recordClock))
-	if peerproto.ReadTime(&r); r.Len() == 0 {
-		return time.Time{}
+	at := peerproto.ReadTime(&r)
+	if r.Len() == 0 {
+		return control.SavedClock{}
 	}
-	return time.Unix(0, int64(r.Fixed64()))
+	return control.SavedClock{At: at, Unbroken: wall().Sub(time.Unix(0, int64(r.Fixed64())))}
 }

@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
 // Cluster time goes back if shards have worked on while the voters were down, and the voters start again without them.
-// Each timeout then keeps what it had left when its shard last served. A node's own clock is no proof of that, since
+// At the end of that outage, each timeout has what it had left when its shard last served. A node's own clock is no proof of that, since
 // the node may have outlived its fellows. So a home that hears no leader logs the times at which it could still commit.
 
 const (
@@ -34,8 +35,9 @@ type serviceProbe struct {
 
 // shardLead says that the deadlines which were set up to a term are by a time that was so far ahead.
 type shardLead struct {
-	by   time.Duration
-	term uint64
+	by    time.Duration
+	term  uint64
+	fresh bool // cluster time has not passed it yet
 }
 
 // logService proposes an entry now and then while no leader is heard. Each holds the service that the one before has proved.
@@ -82,10 +84,22 @@ func (s *Set) watchLeaders() {
 func (h *home) findLead() shardLead {
 	in := codec.NewReader(h.replica.CatalogRecord(serviceKey))
 	last := service{peerproto.ReadTime(&in), in.Uint(), in.Uint()}
-	if last.at <= h.env.Now+maxRecordLead || last.term >= min(h.env.Clock.CheckedTerm, h.env.Clock.ViewTerm) || last.resets != h.placement.Resets {
+	if last.term >= min(h.env.Clock.CheckedTerm, h.env.Clock.ViewTerm) || last.resets != h.placement.Resets {
 		return shardLead{}
 	}
-	return shardLead{last.at - h.env.Now, last.term}
+	return shardLead{h.set.leadOf(last.at, last.term), last.term, last.at > h.env.Now+maxRecordLead}
+}
+
+// leadOf returns how far a time by the clock of a term is ahead, beyond what any power cut takes back.
+// The present shows that for a clock that has leapt, or for an outage that an earlier release has not noted.
+func (s *Set) leadOf(at time.Duration, term uint64) (by time.Duration) {
+	if lead := s.env.View.Outages.Lead(at, term); lead > limits.SaveClock {
+		by = lead
+	}
+	if lead := at - s.env.Now; lead > maxRecordLead {
+		by = max(by, lead)
+	}
+	return by
 }
 
 // leadOf returns how far a monitor's deadlines must move back, since they are by a time that the cluster has gone back from.
@@ -93,9 +107,7 @@ func (st *seat) leadOf(header *replica.Header) (by time.Duration) {
 	if header.Deadline == 0 {
 		return 0
 	}
-	if own := header.Touched - st.set.env.Now; own > maxRecordLead {
-		by = own
-	}
+	by = st.set.leadOf(header.Touched, header.Term)
 	if lead := st.timers.lead; header.Term <= lead.term {
 		by = max(by, lead.by)
 	}

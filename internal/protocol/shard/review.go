@@ -42,7 +42,7 @@ func (h *home) reviewCauses() []byte {
 
 // beginReview starts from the first monitor, if there is any cause.
 func (h *home) beginReview() {
-	v := review{causes: h.reviewCauses(), rewinds: h.timers.lead.by > 0 || h.replica.Touched()-h.env.Now > maxRecordLead}
+	v := review{causes: h.reviewCauses(), rewinds: h.timers.lead.fresh || h.replica.Touched()-h.env.Now > maxRecordLead}
 	v.walking = v.rewinds || v.causes != nil
 	h.timers.review = v
 }

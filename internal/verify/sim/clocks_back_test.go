@@ -131,8 +131,9 @@ func TestATimeoutCountsTheTimeThatItsShardWorkedWithoutTheVoters(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, key, start := begin(t)
+			resumed := s.Now // the time counts from the voters' start, as it does for every other key
 			start()
-			s.Run(s.Pending - worked - 2*time.Second)
+			s.Run(resumed + s.Pending - worked - 2*time.Second - s.Now)
 			s.wantMonitor(s.AnyReady(), key, request.Pending, 1)
 			s.Run(7 * time.Second)
 			s.wantMonitor(s.AnyReady(), key, request.Inconclusive, 1)
@@ -146,6 +147,7 @@ func TestTheTimeWithoutTheVotersCountsOnceAndNotForLaterTimeouts(t *testing.T) {
 	const worked = 20 * time.Second
 	s, key, start := afterTheVoters(t, time.Second, 2, "d")
 	s.Run(worked)
+	resumed := s.Now
 	start()
 	later := key + "x"
 	for s.ShardOf(later) != s.ShardOf(key) {
@@ -154,7 +156,7 @@ func TestTheTimeWithoutTheVotersCountsOnceAndNotForLaterTimeouts(t *testing.T) {
 	began := s.Now
 	s.ack(s.AnyReady(), ev(key, "a", "t", 1), ev(later, "d", "s", 2))
 	s.homeOf(key).Kill()
-	s.Run(began + s.Pending - worked - 2*time.Second - s.Now)
+	s.Run(resumed + s.Pending - worked - 2*time.Second - s.Now)
 	s.wantMonitor(s.AnyReady(), key, request.Pending, 2)
 	s.Run(began + s.Pending - time.Second - s.Now)
 	s.wantMonitor(s.AnyReady(), key, request.Inconclusive, 2)

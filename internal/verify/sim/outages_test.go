@@ -1,32 +1,85 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/model/request"
 )
 
-// The other holder is restarting, so nothing is copied. Each absence is shorter than the timeout.
-func TestHolderThatCameBackGetsAWholeTimeoutAgain(t *testing.T) {
-	for name, stay := range map[string]func(*stage){
-		"it commits a hop": func(s *stage) { s.ack(s.witness, ev("other", "a", "s", 1)); s.Run(600 * ms) },
-		"it is idle":       func(s *stage) { s.Run(3 * time.Second) },
-	} {
-		t.Run(name, func(t *testing.T) {
+// The voters go on from their own time, so the trigger has a later one. Cluster time may have passed that when its shard returns.
+func TestALateAnswerDoesNotPassAfterItsTriggerWasStoredWithoutTheVoters(t *testing.T) {
+	const alone = 9 * time.Second
+	for _, away := range []time.Duration{3 * time.Second, alone} {
+		t.Run(fmt.Sprint("its shard is away for ", away), func(t *testing.T) {
 			t.Parallel()
-			s := newStage(t, 5, 1)
-			s.ack(s.home, ev("k", "a", "s", 1))
-			s.stopForRestart(s.backup)
-			s.home.Kill()
-			s.Run(s.Pending - 10*time.Second)
-			s.home.Start()
-			s.wantMonitor(s.witness, "k", request.Live, 1)
-			stay(s)
-			s.home.Kill()
-			s.Run(s.Pending - 10*time.Second)
-			s.home.Start()
-			s.wantNoLoss(s.witness, map[string]uint64{"k": 1})
+			s, key, voters := apartFromTheVoters(t)
+			s.putRules(raceRules)
+			s.stopVoters(voters, alone)
+			s.ack(s.homeOf(key), ev(key, "ask", "asker", 1))
+			s.cutPower()
+			for _, n := range voters {
+				n.Start()
+			}
+			s.await(5*time.Second, "the voters work", voters[0].Ready)
+			s.Run(raceWithin + 2*promisedSlack)
+			answer := ev(key, "answer", "asker", 2)
+			s.emit(answer, 0)
+			s.Run(away - raceWithin)
+			s.startAllBut()
+			s.await(time.Minute, "the answer is acknowledged", s.insist(voters, answer))
+			if err := s.lateAnswerPassed(); err != nil {
+				t.Error(err)
+			}
 		})
+	}
+}
+
+// The shard's clock runs on behind the cut, and so is ahead by no more than the outage took.
+func TestATimeoutIsNotEarlyThoughItsShardWorkedThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	s, key, voters := apartFromTheVoters(t)
+	survives := map[*Node]bool{}
+	for _, m := range s.View().Shards[s.ShardOf(key)].Members {
+		survives[s.Node(m.Node)] = !s.View().Node(m.Node).Voter
+	}
+	home := s.homeOf(key)
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool { return survives[from] != survives[to] }
+	for _, n := range s.Nodes {
+		if !survives[n] {
+			n.Kill()
+			n.Start()
+		}
+	}
+	s.await(5*time.Second, "the voters work", voters[0].Ready)
+	s.Run(20 * time.Second)
+	s.ack(home, ev(key, "d", "s", 2))
+	s.Net.Blocked = nil
+	s.Run(s.Pending - 5*time.Second)
+	s.wantVerdicts()
+}
+
+// Both are emitted while all nodes are down, and reach one whose disk can't say for how long.
+func TestATimelyAnswerCountsAtANodeThatHasLostItsDiskInAnOutage(t *testing.T) {
+	for name, image := range map[string]func(*Node) Image{"empty": func(*Node) Image { return Image{} }, "old": (*Node).Snapshot} {
+		for i := range 5 {
+			t.Run(fmt.Sprint(name, " ", i), func(t *testing.T) {
+				s := raceStage(t)
+				n := s.Nodes[i]
+				disk := image(n)
+				s.Run(3 * raceWithin)
+				s.cutPower()
+				s.Run(time.Second)
+				s.emit(askEvent, 0)
+				s.emit(answerEvent, 0)
+				s.Run(3 * raceWithin)
+				n.Disk = disk
+				s.startAllBut()
+				s.await(time.Minute, "the node is back", n.Ready)
+				s.await(time.Minute, "both are acknowledged", s.insist([]*Node{n}, askEvent, answerEvent))
+				if err := s.noneOverdue(t); err != nil {
+					t.Error(err)
+				}
+			})
+		}
 	}
 }
