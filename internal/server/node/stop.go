@@ -80,7 +80,7 @@ func (n *node) stopServing(server *http.Server, handler *httpapi.Server) {
 	handler.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	_ = server.Shutdown(ctx) // what is left is cut off by Close
+	_ = server.Shutdown(ctx)                           // what is left is cut off by Close
 	_, _ = call(ctx, n, func(done func(bool, error)) { // without it, all timeouts wait a little
 		n.core.Enter().Farewell()
 		done(true, nil)
