@@ -15,4 +15,4 @@ At first any witness that could take a copy did so. On three real nodes a new di
 
 **Cost.** The witness's disk takes the states of those shards.
 
-**Tests.** `TestNoLogIsKeptForACopyThatHasNoRoom`, in which the simulator's ledger checks each trim, and `TestASpareThatIsPromotedPutsItsLogsVerdictsInItsTables`.
+**Tests.** `TestNoLogIsKeptForACopyThatHasNoRoom`, in which the simulator's ledger checks each trim, and `TestASpareThatIsPromotedPutsItsLogsVerdictsInItsTablesBeforeItTrims`.

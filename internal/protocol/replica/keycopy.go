@@ -58,6 +58,7 @@ func (r *Replica) TakeKeyChunk(m *peerproto.KeyChunk) bool {
 }
 
 func (r *Replica) store(items []byte) {
+	r.wake()
 	for in := codec.NewReader(items); in.Len() > 0; {
 		cursor, value := in.View(), in.Bytes()
 		switch cursor[:1] {

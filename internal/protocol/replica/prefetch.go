@@ -25,7 +25,7 @@ func (r *Replica) ExpectRead(key string) {
 
 // ExpectApply notes, for Disk.Prefetch, that the committed entries are about to be applied.
 func (r *Replica) ExpectApply() {
-	if r.Wants == cluster.Nothing {
+	if r.Wants == cluster.Nothing || r.dormant {
 		return
 	}
 	d := r.disk
@@ -68,7 +68,7 @@ func (d *Disk) Prefetch() {
 // Ready implements replication.Machine. It begins to read the states that the next entries build on.
 func (r *Replica) Ready() bool {
 	applied := r.Applied()
-	if applied < r.readyThrough || r.Wants < cluster.States && r.Has == r.Wants {
+	if applied < r.readyThrough || r.dormant || r.Wants < cluster.States && r.Has == r.Wants {
 		return true
 	}
 	r.readyThrough = applied

@@ -86,6 +86,7 @@ func (r *Replica) Assume(origin uint64) {
 }
 
 func (r *Replica) assume(origin uint64) {
+	r.wake()
 	r.dropCopy()
 	r.Wants, r.Has, r.origin, r.unsaved = cluster.States, cluster.States, origin, true
 }

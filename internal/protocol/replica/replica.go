@@ -22,6 +22,7 @@ type Replica struct {
 	disk              *Disk
 	monitors, batches disk.Space
 	unsaved           bool
+	dormant           bool   // see wake
 	readyThrough      uint64 // the entries up to this index need nothing from the disk
 	Wants, Has        cluster.Level
 	tail              tail
@@ -72,19 +73,31 @@ func (r *Replica) Join(role cluster.Level, origin uint64, fromStart bool) {
 	if role != r.Wants || origin != r.origin || fromStart {
 		r.dropCopy()
 	}
-	promoted := r.Wants == cluster.Nothing && role != cluster.Nothing
+	r.dormant = !fromStart && (r.dormant || r.Wants == cluster.Nothing && role != cluster.Nothing)
 	r.Wants, r.Has, r.origin, r.unsaved = role, min(r.Has, role), origin, true
 	if fromStart {
 		r.Has = role
-	} else if promoted { // a keeper's tables have all that is applied of its log, even while they are partial
+	}
+}
+
+// wake gives dormant tables all that is applied of the log, and from then on each entry.
+//
+// A new keeper's tables are dormant: they stay empty, since its copy will replace them, and its log has all that they would.
+// So it costs no more than a spare. That ends only if the log is trimmed first, or a huge key is copied into them.
+func (r *Replica) wake() {
+	if r.dormant {
+		r.dormant = false
 		r.applyLogged(r.Log.Base(), r.Applied())
 	}
 }
 
+// Dropping implements replication.Machine.
+func (r *Replica) Dropping() { r.wake() }
+
 // Clear implements replication.Machine.
 func (r *Replica) Clear() {
 	r.dropCopy()
-	r.retained, r.filters = nil, filters{}
+	r.retained, r.filters, r.dormant = nil, filters{}, false
 	if r.Wants == cluster.Nothing {
 		return
 	}
@@ -99,7 +112,9 @@ func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) 
 		r.Truncated() // its values may build on this entry's state, which the tables don't keep
 	}
 	r.releaseRetained()
-	if r.Wants != cluster.Nothing {
+	if r.dormant {
+		e.decode(encoded)
+	} else if r.Wants != cluster.Nothing {
 		r.applyToTables(index, encoded, e, h)
 	}
 }

@@ -40,6 +40,9 @@ func (r *Replica) readFields(in *codec.Reader) {
 func (r *Replica) load() error {
 	in := codec.NewReader(r.disk.Get(savedSpace, strconv.Itoa(r.shard)))
 	r.readFields(&in)
+	if r.dormant = r.Has == cluster.Nothing; r.dormant {
+		r.disk.Scan(r.monitors, "", func(string, []byte) bool { r.dormant = false; return false })
+	}
 	return in.Err()
 }
 

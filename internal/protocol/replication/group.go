@@ -20,6 +20,8 @@ type Machine interface {
 	Ready() bool
 	// Truncated says that entries which were not applied have been dropped.
 	Truncated()
+	// Dropping says that applied entries are about to leave the log. The call must not change the group.
+	Dropping()
 	// Clear deletes the tables, since the log does not go on from where they are.
 	Clear()
 	// SetAside saves what the tables and the log hold, before either is given up while it may still be needed. It may log a record.
@@ -272,8 +274,7 @@ func (g *Group) enqueue() {
 }
 
 func (g *Group) hasToApply() bool {
-	l, trimTo := &g.log, g.trimmable()
-	return l.applied < g.commit || trimTo > l.paged || len(l.pages) > 0 && trimTo >= l.pages[0]
+	return g.log.applied < g.commit || g.log.drops(g.trimmable())
 }
 
 func (g *Group) apply() {
@@ -291,8 +292,11 @@ func (g *Group) applyNext() {
 
 func (g *Group) trim() {
 	l := &g.log
-	base := l.base
-	l.trim(g.trimmable())
+	base, through := l.base, min(g.trimmable(), l.applied)
+	if l.drops(through) {
+		g.machine.Dropping()
+	}
+	l.trim(through)
 	g.unsaved = g.unsaved || l.base != base // the saved log may list pages that are gone now
 }
 

@@ -87,6 +87,11 @@ func (l *log) truncate(index uint64) {
 	}
 }
 
+// drops reports whether a trim through an index would drop any entry.
+func (l *log) drops(index uint64) bool {
+	return index > l.paged || len(l.pages) > 0 && index >= l.pages[0]
+}
+
 // trim drops applied entries up to an index, and moves those that remain to a page once they are many.
 func (l *log) trim(index uint64) {
 	index = min(index, l.applied)

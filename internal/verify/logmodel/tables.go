@@ -91,6 +91,7 @@ func (p *seat) AppendWhole(b []byte, index uint64) []byte {
 }
 
 func (p *seat) Truncated()    {}
+func (p *seat) Dropping()     {}
 func (p *seat) StateChanged() {}
 func (p *seat) Progressed()   {}
 

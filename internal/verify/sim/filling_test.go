@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -174,7 +175,7 @@ func TestAnOlderCopyLosesOnlyTheKeysThatHaveExpired(t *testing.T) {
 	wantAside("1 keys with 1")
 }
 
-func TestASpareThatIsPromotedPutsItsLogsVerdictsInItsTables(t *testing.T) {
+func TestASpareThatIsPromotedPutsItsLogsVerdictsInItsTablesBeforeItTrims(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 4, 1)
 	s.WatchDisks()
@@ -186,11 +187,39 @@ func TestASpareThatIsPromotedPutsItsLogsVerdictsInItsTables(t *testing.T) {
 	s.publishTen("new")
 	s.await(time.Minute, "the spare is a keeper", func() bool { return s.keeps(spare) })
 	s.Run(time.Second)
-	if batches := slices.Collect(s.replicaOnDisk(spare).Batches(0)); len(batches) < 10 {
-		t.Errorf("its tables have %d batches of verdicts", len(batches))
+	kept := s.replicaOnDisk(spare).End()
+	s.witness.Start()
+	s.trickle(s.home, ms)
+	s.await(time.Minute, "its log is trimmed", func() bool { return s.replicaOnDisk(spare).Log.Base() >= kept })
+	if batches := slices.Collect(s.replicaOnDisk(spare).Batches(0)); len(batches) < 10 || batches[9].Index > kept {
+		t.Errorf("its tables have %d batches of verdicts%s", len(batches), s.describe())
 	}
 }
 
 func (s *stage) replicaOnDisk(n *Node) *shadowShard {
 	return s.ledger.disks[slices.IndexFunc(s.ledger.disks, func(d *shadow) bool { return d.of == n.disk })].shards[0]
+}
+
+// Applying a kept log of minutes to tables that a copy then replaces held a node up for seconds.
+func TestASuccessorFillsNoTablesWhileItWaitsForItsCopy(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 4, 1)
+	s.WatchDisks()
+	spare := s.spares[0]
+	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindChunk })
+	s.witness.Kill()
+	s.publishTen("before")
+	s.await(time.Minute, "the spare is a keeper", func() bool { return s.keeps(spare) })
+	for _, stage := range []string{"promoted", "restarted"} {
+		s.publishTen(stage)
+		s.Run(2 * time.Second)
+		if batches := slices.Collect(s.replicaOnDisk(spare).Batches(0)); len(batches) > 0 {
+			t.Fatalf("once %s, its tables have %d batches of verdicts", stage, len(batches))
+		}
+		spare.Kill()
+		spare.Start()
+	}
+	s.Net.Dropped = nil
+	s.await(time.Minute, "the shard is whole", s.Healthy)
+	s.CheckCopies()
 }

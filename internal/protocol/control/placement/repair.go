@@ -39,7 +39,7 @@ func (p *Planner) repair(s shard) {
 		p.fillRoles(s)
 		return
 	}
-	if p.copying[s.Home()] < maxCopying { // a successor costs as much as a keeper long before its copy comes
+	if p.copying[s.Home()] < maxCopying {
 		s.without(outgoing, p.fillRoles)
 	}
 	if slices.ContainsFunc(s.Members, outgoing) && s.outlives(outgoing) {
