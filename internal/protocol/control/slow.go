@@ -15,7 +15,7 @@ const (
 	slowFactor, slowMargin = 3, 15 * ms
 	// A bad round adds badRound to a node's score, and a good one takes 1 off. So one bad round alone does not make it unwell.
 	badRound, unwellScore, slowScore = 2, 3, 10
-	// slowShare means that at most one node in so many is slow at a time, or one in a smaller cluster.
+	// slowShare means that at most one holder in so many is slow at a time, or one in a smaller cluster, and as many other nodes.
 	slowShare = 8
 	// maxRelapses is how often the time to recover doubles.
 	maxRelapses = 5
@@ -129,7 +129,7 @@ func catchingUp(v *cluster.View) map[cluster.NodeID]bool {
 // updateSlow marks the nodes of a draft that have stayed slow, the worst first, and clears those that have stayed well.
 func (l *leader) updateSlow(next *state.State) {
 	var suspects []*cluster.Node
-	holders, slow := 0, 0
+	holders, slow := 0, map[bool]int{} // by whether they store
 	for i := range next.Nodes {
 		n := &next.Nodes[i]
 		p := l.peers[n.ID]
@@ -141,14 +141,16 @@ func (l *leader) updateSlow(next *state.State) {
 		}
 		if n.Slow != cluster.NotSlow {
 			l.reviewSlow(n, &p.record)
-			slow++
+			slow[n.Stores()]++
 		} else if p.score >= slowScore {
 			suspects = append(suspects, n)
 		}
 	}
 	slices.SortStableFunc(suspects, func(a, b *cluster.Node) int { return cmp.Compare(l.peers[b.ID].wait, l.peers[a.ID].wait) })
-	room := max(0, max(1, holders/slowShare)-slow)
-	for _, n := range suspects[:min(room, len(suspects))] {
+	for _, n := range suspects {
+		if slow[n.Stores()]++; slow[n.Stores()] > max(1, holders/slowShare) {
+			continue
+		}
 		r := &l.peers[n.ID].record
 		if r.slowSince != 0 && l.now-r.slowSince < roster.ForgetAfter {
 			r.relapses = min(r.relapses+1, maxRelapses)

@@ -217,3 +217,27 @@ func fatalTriples(v *cluster.View) int {
 	}
 	return len(triples)
 }
+
+func TestHomesComeBackThoughAHostKeepsFailing(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 10)
+	host, holder := s.AddNode(false), s.home
+	s.await(time.Minute, "the host has joined", s.Healthy)
+	stall := func(n *Node) {
+		n.Pause(true)
+		s.Run(1500 * ms)
+		n.Pause(false)
+		s.Run(3500 * ms)
+	}
+	id := holder.Core.Control().Self()
+	stall(holder)
+	if homes, _ := s.heldBy(id); homes > 0 {
+		t.Fatalf("it has kept %d homes through its stall", homes)
+	}
+	for range 3 {
+		stall(host)
+	}
+	if homes, _ := s.heldBy(id); homes != 2 {
+		t.Errorf("it has %d homes", homes)
+	}
+}
