@@ -3,7 +3,10 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"os"
 	"strings"
 
 	"rove.example/rove/internal/engine/check"
@@ -11,18 +14,20 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// CheckCmd checks a file of events with no cluster.
+// CheckCmd checks a file of events or an archive, with no cluster.
 type CheckCmd struct {
-	Rules   string `required:"" placeholder:"FILE" help:"The rules."`
+	Rules   string `placeholder:"FILE" help:"The rules. For an archive, the default is the cluster's last."`
+	Against string `placeholder:"FILE" help:"For an archive: print only the verdicts that differ under these rules."`
+	Since   string `placeholder:"TIME" help:"For an archive: judge only the triggers from this time on, such as 7d or \"2027-01-08 10:30\"."`
 	Outcome string `placeholder:"LIST" help:"Print only these outcomes, such as violated,inconclusive. The exit code still counts all."`
 	Shadow  bool   `help:"Print the verdicts of rules with mode: shadow too. They never count for the exit code."`
-	Events  string `arg:"" help:"Events as JSON lines, which may be gzipped, or - for standard input."`
+	Events  string `arg:"" help:"Events as JSON lines, which may be gzipped, or - for standard input, or the directory of rove archive."`
 	Connected
 }
 
 // Help explains the exit codes.
 func (c *CheckCmd) Help() string {
-	return "All timeouts run out at the end of the file. " +
+	return "All timeouts run out at the end of a file. An archive is judged by the times at which its events arrived. " +
 		"The exit code is 0 if no verdict is violated or inconclusive, 1 if some are, and 2 for bad input."
 }
 
@@ -31,6 +36,16 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 	shown, err := verdict.ParseOutcomes(c.Outcome)
 	if err != nil {
 		return fmt.Errorf("--outcome: %w", err)
+	}
+	switch _, missing := os.Stat(c.Events); {
+	case isDirectory(c.Events):
+		return c.checkArchive(ctx, out, shown)
+	case missing != nil && c.Events != "-" && (c.Rules == "" || c.Against+c.Since != ""):
+		return missing
+	case c.Against+c.Since != "":
+		return errors.New("--against and --since are for the directory of `rove archive`, and this is a file")
+	case c.Rules == "":
+		return errors.New("a file of events needs --rules (see --help)")
 	}
 	set, err := c.readRules(out, c.Rules, c.Events)
 	if err != nil {
@@ -44,20 +59,10 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 
 	buffer := bufio.NewWriterSize(out.Stdout, 64<<10)
 	printer := out.Verdicts(buffer)
-	var counts [verdict.Inconclusive + 1]int
-	shadows := 0
-	decided := map[ruleName]bool{}
+	all := newTally(shown, c.Shadow)
 	events, err := check.Run(ctx, set, in.Contents(), check.Options{
 		Verdict: func(v *verdict.Verdict) error {
-			if !decided[ruleName{v.Entity, v.Rule}] {
-				decided[ruleName{v.Entity, strings.Clone(v.Rule)}] = true
-			}
-			if v.Shadow {
-				shadows++
-			} else {
-				counts[v.Outcome]++
-			}
-			if !shown.Has(v.Outcome) || v.Shadow && !c.Shadow {
+			if !all.count(v) {
 				return nil
 			}
 			return printer.Print(v)
@@ -79,19 +84,62 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return in.Wrap(err)
 	}
-	noteSilentRules(out, set, decided)
-	if shadows > 0 && !c.Shadow {
-		out.Notef("--shadow also prints %s of rules on trial", plural(shadows, "verdict"))
+	return all.conclude(out, set, events, "verdicts")
+}
+
+type ruleName struct{ entity, rule string }
+
+// tally counts a run's verdicts.
+type tally struct {
+	shown       verdict.Outcomes
+	showsShadow bool
+	counts      [verdict.NumOutcomes]int
+	shadows     int
+	decided     map[ruleName]bool
+}
+
+func newTally(shown verdict.Outcomes, showsShadow bool) *tally {
+	return &tally{shown: shown, showsShadow: showsShadow, decided: map[ruleName]bool{}}
+}
+
+func (t *tally) shows(v *verdict.Verdict) bool {
+	return t.shown.Has(v.Outcome) && (!v.Shadow || t.showsShadow)
+}
+
+// count reports whether the verdict is to be printed.
+func (t *tally) count(v *verdict.Verdict) bool {
+	if !t.decided[ruleName{v.Entity, v.Rule}] {
+		t.decided[ruleName{v.Entity, strings.Clone(v.Rule)}] = true
 	}
-	out.Notef("checked %s; verdicts: %d satisfied, %d violated, %d inconclusive",
-		plural(events, "event"), counts[verdict.Satisfied], counts[verdict.Violated], counts[verdict.Inconclusive])
-	if counts[verdict.Violated]+counts[verdict.Inconclusive] > 0 {
+	if v.Shadow {
+		t.shadows++
+	} else {
+		t.counts[v.Outcome]++
+	}
+	return t.shows(v)
+}
+
+func (t *tally) merge(other *tally) {
+	for outcome, count := range other.counts {
+		t.counts[outcome] += count
+	}
+	t.shadows += other.shadows
+	maps.Copy(t.decided, other.decided)
+}
+
+// conclude prints the summary, and returns the exit code.
+func (t *tally) conclude(out *Output, set *rules.Set, events int, counted string) error {
+	noteSilentRules(out, set, t.decided)
+	if t.shadows > 0 && !t.showsShadow {
+		out.Notef("--shadow also prints %s of rules on trial", plural(t.shadows, "verdict"))
+	}
+	out.Notef("checked %s; %s: %d satisfied, %d violated, %d inconclusive",
+		plural(events, "event"), counted, t.counts[verdict.Satisfied], t.counts[verdict.Violated], t.counts[verdict.Inconclusive])
+	if t.counts[verdict.Violated]+t.counts[verdict.Inconclusive] > 0 {
 		return ExitError{Code: ExitFound}
 	}
 	return nil
 }
-
-type ruleName struct{ entity, rule string }
 
 // noteSilentRules keeps a mistyped trigger from passing for a rule that holds.
 func noteSilentRules(out *Output, set *rules.Set, decided map[ruleName]bool) {

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"slices"
+
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/tools/connect"
@@ -10,6 +12,8 @@ import (
 type Connected struct {
 	Connect    []string `placeholder:"FILE" sep:"none" help:"A mapping of rove connect that gives some of the events. It may be repeated."`
 	OwnSources bool     `help:"Take any other sources that look like a connector's for your programs' own."`
+
+	known []rulebook.Connector // to an archive
 }
 
 // readRules returns the rules for a file of events, as they hold beside the connectors.
@@ -18,7 +22,7 @@ func (c *Connected) readRules(out *Output, path, eventsPath string) (*rules.Set,
 	if err != nil {
 		return nil, err
 	}
-	var all []rulebook.Connector
+	all := slices.Clone(c.known)
 	for _, mapping := range c.Connect {
 		_, sources, err := compileFile(out, mapping, connect.Parse)
 		if err != nil {

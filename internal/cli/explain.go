@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,8 @@ import (
 type ExplainCmd struct {
 	Entity string `arg:""`
 	Key    string `arg:""`
-	Rules  string `and:"file" placeholder:"FILE" help:"With --events: explain a file, with no cluster."`
-	Events string `and:"file" placeholder:"FILE" help:"Events as JSON lines, which may be gzipped, or - for standard input."`
+	Rules  string `placeholder:"FILE" help:"With --events: explain a file, with no cluster. For an archive, the default is the cluster's last rules."`
+	Events string `placeholder:"FILE" help:"Events as JSON lines, which may be gzipped, or - for standard input, or the directory of rove archive."`
 	All    bool   `help:"Show every event and verdict of a long history."`
 	Shadow bool   `help:"Explain the rules with mode: shadow too."`
 	Text   bool   `help:"Print text into a pipe too."`
@@ -27,9 +28,14 @@ type ExplainCmd struct {
 // Run prints the explanation of one key.
 func (c *ExplainCmd) Run(ctx context.Context, out *Output) error {
 	fetch := c.fromCluster
-	if c.Events != "" || c.Rules != "" {
+	switch {
+	case isDirectory(c.Events):
+		fetch = c.fromArchive
+	case c.Events != "" && c.Rules != "":
 		fetch = c.fromFile
-	} else if len(c.Connect) > 0 {
+	case c.Events != "" || c.Rules != "":
+		return errors.New("--rules and --events must be used together, unless --events is the directory of an archive (see --help)")
+	case len(c.Connect) > 0:
 		return errors.New("--connect goes with --events, since a cluster knows its connectors")
 	}
 	x, err := fetch(ctx, out)
@@ -53,6 +59,26 @@ func (c *ExplainCmd) fromCluster(ctx context.Context, _ *Output) (x schema.Expla
 		return client.ExplainWithShadows(ctx, c.Entity, c.Key)
 	}
 	return client.Explain(ctx, c.Entity, c.Key)
+}
+
+func (c *ExplainCmd) fromArchive(ctx context.Context, out *Output) (x schema.Explanation, err error) {
+	files, b, err := c.openArchive(out, c.Events, c.Rules)
+	if err != nil {
+		return x, err
+	}
+	if b.Rules.Entity(c.Entity) == nil {
+		return x, fmt.Errorf("%s has no rules for entity %q", cmp.Or(c.Rules, c.Events), c.Entity)
+	}
+	stop := showProgress(out, b)
+	in, err := b.Explain(ctx, files, c.Entity, c.Key)
+	if stop(); err != nil {
+		if errors.Is(err, explain.ErrNoEvents) {
+			noteCoverage(out, files, b)
+		}
+		return x, err
+	}
+	in.Shadow = c.Shadow
+	return explain.Explain(in), nil
 }
 
 func (c *ExplainCmd) fromFile(ctx context.Context, out *Output) (x schema.Explanation, err error) {

@@ -41,6 +41,7 @@ type NodeCmd struct {
 	EmitTokenFile    string `env:"ROVE_EMIT_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only send events, beside ROVE_EMIT_TOKEN."`
 	ReadTokenFile    string `env:"ROVE_READ_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read, beside ROVE_READ_TOKEN."`
 	ResolveTokenFile string `env:"ROVE_RESOLVE_TOKEN_FILE" placeholder:"FILE" help:"Tokens that read and resolve verdicts, beside ROVE_RESOLVE_TOKEN."`
+	ArchiveTokenFile string `env:"ROVE_ARCHIVE_TOKEN_FILE" placeholder:"FILE" help:"Tokens that read, and gather all raw events, beside ROVE_ARCHIVE_TOKEN."`
 	SetTokenFile     string `env:"ROVE_SET_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read and change one rule set, as lines of NAME TOKEN."`
 	ClusterKeyFile   string `env:"ROVE_CLUSTER_KEY_FILE" placeholder:"FILE" help:"Keys for the traffic between nodes, beside ROVE_CLUSTER_KEY."`
 
@@ -116,6 +117,7 @@ func (c *NodeCmd) access() access.Config {
 		EmitToken:    access.Source{Value: os.Getenv("ROVE_EMIT_TOKEN"), File: c.EmitTokenFile},
 		ReadToken:    access.Source{Value: os.Getenv("ROVE_READ_TOKEN"), File: c.ReadTokenFile},
 		ResolveToken: access.Source{Value: os.Getenv("ROVE_RESOLVE_TOKEN"), File: c.ResolveTokenFile},
+		ArchiveToken: access.Source{Value: os.Getenv("ROVE_ARCHIVE_TOKEN"), File: c.ArchiveTokenFile},
 		SetToken:     access.Source{File: c.SetTokenFile},
 		ClusterKey:   access.Source{Value: os.Getenv("ROVE_CLUSTER_KEY"), File: c.ClusterKeyFile},
 		TLSCert:      c.TLSCert, TLSKey: c.TLSKey, PlainHTTP: c.PlainHTTP,

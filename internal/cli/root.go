@@ -17,7 +17,7 @@ import (
 type root struct {
 	JSON bool `help:"Print JSON lines on a terminal too."`
 
-	Check  CheckCmd  `cmd:"" help:"Check a file of events, with no cluster."`
+	Check  CheckCmd  `cmd:"" help:"Check a file of events or an archive, with no cluster."`
 	Replay ReplayCmd `cmd:"" help:"Turn a CSV, XES or vector-clock log, or traces, into events."`
 
 	Up        UpCmd        `cmd:"" help:"Start a cluster on this machine."`
@@ -36,6 +36,7 @@ type root struct {
 	Resolve   ResolveCmd   `cmd:"" help:"Mark verdicts as dealt with."`
 	Token     TokenCmd     `cmd:"" help:"Print a token that follows all of a key's events, for its repair."`
 	Forward   ForwardCmd   `cmd:"" help:"Deliver verdicts to a webhook or to Alertmanager."`
+	Archive   ArchiveCmd   `cmd:"" help:"Keep all events, verdicts and changes of the rules in files."`
 	Load      LoadCmd      `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
 	EndFilter EndFilterCmd `cmd:"" help:"End a filter of keys whose events were dropped."`
 	Backup    BackupCmd    `cmd:"" help:"Copy a running cluster to a directory."`

@@ -287,22 +287,37 @@ func (c *RulesRollbackCmd) checkNoReturn(ctx context.Context, client *apiclient.
 // RulesHistoryCmd is `rove rules history`.
 type RulesHistoryCmd struct{ SetConnection }
 
-// Run lists the set's puts, the newest first.
+// Run lists the set's puts and withdrawals, the newest first.
 func (c *RulesHistoryCmd) Run(ctx context.Context, out *Output) error {
 	client, err := c.Reach(ctx)
 	if err != nil {
 		return err
 	}
 	history, err := client.RuleSetHistory(ctx, c.Set)
-	if err != nil || !out.Terminal {
-		return cmp.Or(err, jsonLines(out, history.Revisions))
+	if err != nil {
+		return err
 	}
-	table := out.Table("VERSION", "TIME", "ADDED", "CHANGED", "REMOVED", "EXISTING KEYS")
+	var changes []any
+	withdrawals := history.Withdrawals
 	for _, r := range history.Revisions {
-		if r.Time.IsZero() {
-			table.Row(append([]any{r.Version}, slices.Repeat([]any{"-"}, 5)...)...)
-		} else {
-			table.Row(r.Version, localTime(r.Time), r.Added, r.Changed, r.Removed, r.ExistingKeys)
+		for ; len(withdrawals) > 0 && withdrawals[0].Version > r.Version; withdrawals = withdrawals[1:] {
+			changes = append(changes, withdrawals[0])
+		}
+		changes = append(changes, r)
+	}
+	if !out.Terminal {
+		return jsonLines(out, changes)
+	}
+	table := out.Table("VERSION", "TIME", "BY", "ADDED", "CHANGED", "REMOVED", "EXISTING KEYS", "WITHDRAWN")
+	for _, change := range changes {
+		switch r, isPut := change.(schema.Revision); {
+		case !isPut:
+			w := change.(schema.LoggedChange)
+			table.Row(w.Version, localTime(w.Time), cmp.Or(w.By, "-"), "-", "-", "-", "-", w.Entity+"/"+w.Rule)
+		case r.Time.IsZero():
+			table.Row(append([]any{r.Version}, slices.Repeat([]any{"-"}, 7)...)...)
+		default:
+			table.Row(r.Version, localTime(r.Time), cmp.Or(r.By, "-"), r.Added, r.Changed, r.Removed, r.ExistingKeys, "-")
 		}
 	}
 	return table.Flush()

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"time"
@@ -28,7 +29,7 @@ func (o *Output) Verdicts(w io.Writer) *VerdictPrinter { return &VerdictPrinter{
 func (p *VerdictPrinter) Print(v *verdict.Verdict) error {
 	p.line = p.line[:0]
 	if p.out.Terminal {
-		p.appendRow(v)
+		p.appendRow(v, v.Outcome.String())
 	} else {
 		p.line = append(verdict.AppendJSON(p.line, v), '\n')
 	}
@@ -46,14 +47,51 @@ func (p *VerdictPrinter) PrintLine(v *verdict.Verdict, line []byte) error {
 	return err
 }
 
-func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
+// printChange writes a verdict with the outcome that it had under other rules, into a buffer. Either may be nil.
+func (p *VerdictPrinter) printChange(now, was *verdict.Verdict) {
+	outcome, before := "none", "none"
+	if was != nil {
+		before = was.Outcome.String()
+	}
+	if now != nil {
+		outcome = now.Outcome.String()
+	} else {
+		now = &verdict.Verdict{Entity: was.Entity, Key: was.Key, Instance: was.Instance, Reason: was.Reason, UnixMilli: was.UnixMilli, Message: "the new rules give no such verdict"}
+	}
+	if p.line = p.line[:0]; p.out.Terminal {
+		p.appendRow(now, outcome)
+		p.line = fmt.Appendf(p.line[:len(p.line)-1], " (was %s)\n", before)
+	} else {
+		p.line = verdict.AppendJSON(p.line, now)
+		if outcome == "none" { // no text in a line has these quotes unescaped
+			p.line = bytes.Replace(p.line, []byte(`,"outcome":"satisfied"`), []byte(`,"outcome":"none"`), 1)
+		}
+		p.line = append(append(append(p.line[:len(p.line)-1], `,"was":"`...), before...), "\"}\n"...)
+	}
+	_, _ = p.w.Write(p.line)
+}
+
+// head writes the heading for the rows of other printers, once.
+func (p *VerdictPrinter) head() {
+	if p.out.EndProgress(); !p.headed {
+		p.dated = true
+		p.appendHeading()
+		_, _ = p.w.Write(p.line) // the rows then fail too
+	}
+}
+
+func (p *VerdictPrinter) appendHeading() {
+	p.headed = true
+	p.appendID("ID")
+	p.appendTime("TIME")
+	p.line = fmt.Appendf(p.line, verdictColumns, "OUTCOME", "RULE", "MONITOR", "TRIGGER", "WHY")
+}
+
+func (p *VerdictPrinter) appendRow(v *verdict.Verdict, outcome string) {
 	p.out.EndProgress()
 	if !p.headed {
-		p.headed = true
 		p.dated = v.UnixMilli != 0
-		p.appendID("ID")
-		p.appendTime("TIME")
-		p.line = fmt.Appendf(p.line, verdictColumns, "OUTCOME", "RULE", "MONITOR", "TRIGGER", "WHY")
+		p.appendHeading()
 	}
 	if p.appendID(v.ID()); v.UnixMilli == 0 {
 		p.appendTime("-")
@@ -79,7 +117,7 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 	if v.Labels != "" {
 		why += " " + string(v.Labels)
 	}
-	p.line = fmt.Appendf(p.line, verdictColumns, v.Outcome, Text(v.Rule), Text(v.Entity+"/"+v.Key), Text(trigger), Text(why))
+	p.line = fmt.Appendf(p.line, verdictColumns, outcome, Text(v.Rule), Text(v.Entity+"/"+v.Key), Text(trigger), Text(why))
 }
 
 func describeResolution(p verdict.PackedResolution) string {

@@ -156,10 +156,7 @@ func Events(set *rules.Set, events []event.Event) ([]verdict.Verdict, error) {
 // appendCopies appends verdicts that no longer alias a monitor or an event.
 func appendCopies(list, verdicts []verdict.Verdict) []verdict.Verdict {
 	for _, v := range verdicts {
-		for _, text := range [...]*string{&v.Rule, &v.Key, &v.Trigger.Source, &v.Message, (*string)(&v.Finding)} {
-			*text = strings.Clone(*text)
-		}
-		list = append(list, v)
+		list = append(list, v.Clone())
 	}
 	return list
 }

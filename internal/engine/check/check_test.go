@@ -181,13 +181,13 @@ func TestEndedKeysLeaveMemoryAndKeepTheirPast(t *testing.T) {
 			}
 		}
 	}
-	if f.keys.count > lingering || f.archive.written == 0 {
-		t.Errorf("%d keys are in memory, and %d bytes on disk", f.keys.count, f.archive.written)
+	if f.keys.count > lingering || f.attic.written == 0 {
+		t.Errorf("%d keys are in memory, and %d bytes on disk", f.keys.count, f.attic.written)
 	}
 }
 
 func TestArchiveTellsKeysWithOneHashApart(t *testing.T) {
-	var a archive
+	var a attic
 	defer a.close()
 	nameIn := func(entity int) name { return newName(&rules.Entity{Index: entity}, "k") }
 	for i, state := range []string{"old", "other", "new"} {

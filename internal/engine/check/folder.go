@@ -23,7 +23,7 @@ const (
 	bigState = 1024
 	// firstRoom is the bytes that a new key gets for its name and state.
 	firstRoom = 128
-	// spareRoom is the most that it inherits from an archived key.
+	// spareRoom is the most that it inherits from an stored key.
 	spareRoom = 512
 	// lingering is how many ended keys wait in memory for stragglers.
 	lingering = 512
@@ -35,8 +35,8 @@ type folder struct {
 	scratch *monitor.Monitor // serves every key that has no monitor of its own
 	ended   [lingering]*slot // a ring, whose oldest slot is at next
 	next    int
-	archive archive
-	spare   []*slot // of archived keys, for new ones
+	attic   attic
+	spare   []*slot // of stored keys, for new ones
 	// held has the events that wait for the end of the input, as appendEvent packs them.
 	held map[name]*[]byte
 	// timeouts holds the verdicts that release and expire gave.
@@ -56,7 +56,7 @@ func newFolder(ctx context.Context) *folder {
 	return f
 }
 
-func (f *folder) close() { f.archive.close() }
+func (f *folder) close() { f.attic.close() }
 
 // prefetchBatch is how many keys' memory is fetched at once.
 const prefetchBatch = 32
@@ -71,7 +71,7 @@ func (f *folder) prefetch(names []name) {
 		if s := *f.keys.bucket(n.hash); s != nil {
 			prefetch.Value(s)
 		} else {
-			f.archive.index.prefetch(uint32(n.hash))
+			f.attic.index.prefetch(uint32(n.hash))
 		}
 	}
 	for _, n := range names {
@@ -79,7 +79,7 @@ func (f *folder) prefetch(names []name) {
 			prefetch.Slice(s.data)
 		} else if s != nil {
 			prefetch.Value(s.next)
-			f.archive.index.prefetch(uint32(n.hash))
+			f.attic.index.prefetch(uint32(n.hash))
 		}
 	}
 }
@@ -89,7 +89,7 @@ func (f *folder) prefetchEnded() {
 	if s := f.ended[f.next]; s != nil {
 		prefetch.Slice(s.data)
 		prefetch.Value(f.keys.bucket(s.hash))
-		f.archive.index.prefetch(uint32(s.hash))
+		f.attic.index.prefetch(uint32(s.hash))
 		prefetch.Value(f.ended[(f.next+1)%lingering])
 	}
 }
@@ -131,7 +131,7 @@ func (f *folder) find(n name) (*slot, error) {
 	if s := f.keys.get(n); s != nil {
 		return s, nil
 	}
-	state, err := f.archive.get(n)
+	state, err := f.attic.get(n)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +169,7 @@ func (f *folder) save(s *slot) {
 	s.data = append(s.data[:int(s.keySize)+keep], state[keep:]...)
 }
 
-// linger queues an ended key, and moves the one that has waited longest to the archive.
+// linger queues an ended key, and moves the one that has waited longest to the attic.
 func (f *folder) linger(s *slot) error {
 	oldest := f.ended[f.next]
 	s.queued, f.ended[f.next], f.next = true, s, (f.next+1)%lingering
@@ -190,7 +190,7 @@ func (f *folder) linger(s *slot) error {
 	if oldest.own == nil && cap(oldest.data) <= spareRoom && len(f.spare) < lingering {
 		f.spare = append(f.spare, oldest)
 	}
-	return f.archive.put(name{oldest.rules, oldest.key(), oldest.hash}, state)
+	return f.attic.put(name{oldest.rules, oldest.key(), oldest.hash}, state)
 }
 
 // expire lets every timeout run out.

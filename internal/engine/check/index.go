@@ -2,7 +2,7 @@ package check
 
 import "rove.example/rove/internal/base/prefetch"
 
-// index maps the hash of a key to the address of an archive's newest record with that hash.
+// index maps the hash of a key to the address of an attic's newest record with that hash.
 // It is an open hash table, which unlike a map can be read ahead. The zero value is ready to use.
 type index struct {
 	entries []indexEntry

@@ -7,10 +7,10 @@ import (
 	"rove.example/rove/internal/engine/monitor"
 )
 
-// withPieces begins what the archive has of a monitor with pieces. No state begins with it.
+// withPieces begins what the attic has of a monitor with pieces. No state begins with it.
 const withPieces = 0
 
-// pack returns all that the archive needs of a monitor that has been in memory since before its first piece.
+// pack returns all that the attic needs of a monitor that has been in memory since before its first piece.
 func pack(m *monitor.Monitor) []byte {
 	state, _ := m.State()
 	if m.PieceCount() == 0 {

@@ -31,7 +31,7 @@ type slot struct {
 	keySize int32
 	waits   bool // a timeout could still give a verdict
 	queued  bool // it is in the ring of ended keys
-	revived bool // it came back from the archive
+	revived bool // it came back from the attic
 }
 
 func (s *slot) key() string   { return codec.View(s.data[:s.keySize]) }

@@ -37,6 +37,8 @@ type Input struct {
 	Arrivals []Arrival
 	// Unread names the nodes whose trace logs could not be read, or not to the end.
 	Unread []string
+	// Missed says that the arrivals are from an archive that may have missed some.
+	Missed bool
 	// Shadow asks for the findings of rules on trial too.
 	Shadow bool
 }
@@ -85,6 +87,7 @@ func gaps(in *Input, g *graph) []string {
 		return slices.ContainsFunc(g.order, func(v *vertex) bool { return v.State == state })
 	}
 	add(len(in.Unread) > 0, "The trace logs of %s could not be read, or not to the end.", some(in.Unread))
+	add(in.Missed, "The archive has a gap, in which the key may have had other events.")
 	if g.unseen > 0 {
 		why := "have expired from the trace logs, or were lost with one"
 		if len(in.Unread) > 0 {

@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // ErrNoEvents means that a file has nothing about the key.
@@ -47,13 +48,18 @@ func FromFile(ctx context.Context, entity *rules.Entity, key string, lines io.Re
 		}
 	}
 	m.Expire(monitor.Forever)
+	return InputOf(&m, key, arrivals, m.Verdicts()), nil
+}
+
+// InputOf describes a monitor that has run with no cluster.
+func InputOf(m *monitor.Monitor, key string, arrivals []Arrival, verdicts []verdict.Verdict) *Input {
 	summary, status := m.Summary(), request.Live
 	if summary.Marked {
 		status = request.Inconclusive
 	} else if summary.Ended {
 		status = request.Ended
 	}
-	return &Input{Rules: entity, Arrivals: arrivals, Reach: m.Reach(), Monitor: schema.Monitor{
-		Entity: entity.Name, Key: key, Status: status, Events: summary.Events, WaitingFor: m.Needs(), Verdicts: m.Verdicts(),
-	}}, nil
+	return &Input{Rules: m.Rules(), Arrivals: arrivals, Reach: m.Reach(), Monitor: schema.Monitor{
+		Entity: m.Rules().Name, Key: key, Status: status, Events: summary.Events, WaitingFor: m.Needs(), Verdicts: verdicts,
+	}}
 }

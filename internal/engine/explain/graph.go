@@ -112,7 +112,7 @@ func (g *graph) addArrivals(arrivals []Arrival) (added []*vertex) {
 	return added
 }
 
-// addAnswers works out what each event names. A node logs an answer to its references only if that says something, and a file has none.
+// addAnswers works out what each event names. A node logs the answers to its references, and a file has none.
 func (g *graph) addAnswers(all []*vertex, in *Input) {
 	for _, v := range all {
 		if e := v.event; e != nil {

@@ -21,6 +21,9 @@ func (p Part) Has(shard int) bool { return shard%p.Count() == p.Index }
 // String is the part as users write it, counting from 1.
 func (p Part) String() string { return fmt.Sprintf("%d/%d", p.Index+1, p.Count()) }
 
+// MarshalText is String.
+func (p Part) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
 // UnmarshalText undoes String.
 func (p *Part) UnmarshalText(text []byte) error {
 	number, count, _ := strings.Cut(string(text), "/")

@@ -11,16 +11,27 @@ type Withdrawal struct {
 	Entity  string `proto:"1"`
 	Rule    string `proto:"2"`
 	Through uint64 `proto:"3"`
+	// Version is the one that it made. It and the Signature are zero before format 6.
+	Version   uint64 `proto:"630"`
+	Signature `proto:"631"`
+}
+
+// Signature says which token changed a rule set, and when.
+type Signature struct {
+	Set       string `proto:"1"`
+	By        string `proto:"2"`
+	UnixMilli uint64 `proto:"3"`
 }
 
 // Withdraw stops a rule in every version of a draft. That makes a new version with the same text,
 // so whoever is known to have the version has the withdrawal too.
-func (v *View) Withdraw(entity, rule string) {
-	newest := uint64(len(v.Rules))
+func (v *View) Withdraw(next Withdrawal) {
+	entity, rule, newest := next.Entity, next.Rule, uint64(len(v.Rules))
 	if newest == 0 || v.Withdrawn(entity, rule, newest) || !v.repeatRules() {
 		return
 	}
-	list := []Withdrawal{{entity, rule, newest + 1}}
+	next.Through, next.Version = newest+1, newest+1
+	list := []Withdrawal{next}
 	for _, w := range v.Withdrawals {
 		if w.Entity != entity || w.Rule != rule {
 			list = append(list, w)

@@ -44,6 +44,9 @@ func Lines(body []byte) iter.Seq2[int, []byte] {
 // Parser reads events from JSON. The zero value is ready to use. Once its
 // arena has grown to fit a batch, it does not allocate.
 type Parser struct {
+	// Extra, if set, gets each field but those that most events have. Such lines may be of any length.
+	Extra func(field string, value []byte)
+
 	ids  []ID   // every event's After
 	text []byte // names that had escapes
 }
@@ -57,7 +60,7 @@ func (p *Parser) Reset() {
 // Parse reads and validates one event. The event aliases line and the parser's arena.
 func (p *Parser) Parse(line []byte, e *Event) error {
 	*e = Event{}
-	if len(line) > MaxBytes {
+	if len(line) > MaxBytes && p.Extra == nil {
 		return tooLarge(len(line))
 	}
 	i := skipSpace(line, 0)
@@ -92,7 +95,9 @@ func (p *Parser) Parse(line []byte, e *Event) error {
 			if i < 0 {
 				return syntaxError(line, ^i)
 			}
-			err = e.setOptional(field, line[start:i:i])
+			if err = e.setOptional(field, line[start:i:i]); p.Extra != nil {
+				p.Extra(field, line[start:i:i])
+			}
 		}
 		if err != nil {
 			return err

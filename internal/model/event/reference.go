@@ -125,6 +125,12 @@ const AnswerType = "rove.answer"
 // IsAnswer reports whether e is no event, but what notes told of one that waits.
 func (e *Event) IsAnswer() bool { return e.Told != nil && e.Told.Answer }
 
+// Resolve puts what an answer in a trace log says in the place of e's references.
+func (e *Event) Resolve(answer *Event) {
+	e.After = slices.DeleteFunc(JoinIDs(e.After, answer.After), func(id ID) bool { _, refers := ReferenceOf(id); return refers })
+	e.Unsure = e.Unsure || answer.Unsure
+}
+
 // HasReferences reports whether After has any.
 func (e *Event) HasReferences() bool {
 	return slices.ContainsFunc(e.After, func(id ID) bool { _, ok := ReferenceOf(id); return ok })

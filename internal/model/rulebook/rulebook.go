@@ -23,6 +23,8 @@ const (
 	mark = "\x02"
 	// forward comes before the name of a set that was not last rolled back. No name has it.
 	forward = ">"
+	// signed comes before that of a set whose puts have authors, and a line with each follows.
+	signed = "@"
 )
 
 // ErrFull refuses a book that is past the limits.
@@ -55,6 +57,8 @@ type Set struct {
 type Revision struct {
 	Version   uint64
 	UnixMilli int64 // 0 if a release without sets stored it
+	// By names the token, if the node had any.
+	By string
 	// Added, Changed and Removed count rules and entities.
 	Added, Changed, Removed int
 	ExistingKeys            bool
@@ -83,19 +87,32 @@ func Decode(stored []byte) (Book, error) {
 		return s
 	})
 	for r.Len() > 0 && r.Err() == nil {
-		name, isForward := strings.CutPrefix(r.Text(), forward)
-		if history := Book(book).Set(name).History; len(history) > 0 {
-			history[0].Rollback, history[0].Forward = !isForward, isForward
-		}
+		Book(book).readRemark(r.Text())
 	}
 	return book, r.Err()
 }
 
-func readRevision(r *codec.Reader) Revision {
-	return Revision{r.Uint(), int64(r.Uint()), r.Below(maxBytes), r.Below(maxBytes), r.Below(maxBytes), r.Bool(), false, false}
+// readRemark takes one of the texts with which a stored book ends. Releases pass over those that name no set.
+func (b Book) readRemark(text string) {
+	if text, isSigned := strings.CutPrefix(text, signed); isSigned {
+		lines := strings.Split(text, "\n")
+		history := b.Set(lines[0]).History
+		for i := range min(len(history), len(lines)-1) {
+			history[i].By = lines[i+1]
+		}
+		return
+	}
+	name, isForward := strings.CutPrefix(text, forward)
+	if history := b.Set(name).History; len(history) > 0 {
+		history[0].Rollback, history[0].Forward = !isForward, isForward
+	}
 }
 
-// Encode returns what is stored. It ends with the names of the sets whose last put is known to be a rollback or none, which releases up to 4e200e32 ignore.
+func readRevision(r *codec.Reader) Revision {
+	return Revision{r.Uint(), int64(r.Uint()), "", r.Below(maxBytes), r.Below(maxBytes), r.Below(maxBytes), r.Bool(), false, false}
+}
+
+// Encode returns what is stored. It ends with the authors, and the names of the sets whose last put is known to be a rollback or none, which releases up to 4e200e32 ignore.
 func (b Book) Encode() []byte {
 	stored := codec.AppendList([]byte(mark), b, func(out []byte, s Set) []byte {
 		if s.Latest().ExistingKeys {
@@ -109,6 +126,13 @@ func (b Book) Encode() []byte {
 			stored = codec.Bytes(stored, s.Name)
 		} else if s.Latest().Forward {
 			stored = codec.Bytes(stored, forward+s.Name)
+		}
+		var authors string
+		for _, put := range s.History {
+			authors += "\n" + put.By
+		}
+		if len(authors) > len(s.History) {
+			stored = codec.Bytes(stored, signed+s.Name+authors)
 		}
 	}
 	return stored

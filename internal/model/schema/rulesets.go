@@ -58,6 +58,8 @@ type RuleSet struct {
 // RuleSetHistory answers GET /v1/rule-sets/{set}/history.
 type RuleSetHistory struct {
 	Revisions []Revision `json:"revisions"` // newest first
+	// Withdrawals has the last of each rule, newest first.
+	Withdrawals []LoggedChange `json:"withdrawals,omitempty"`
 	// Deleted says that the newest was a deletion.
 	Deleted bool   `json:"deleted,omitempty"`
 	ETag    string `json:"etag,omitempty"` // as in RuleSet
@@ -67,6 +69,7 @@ type RuleSetHistory struct {
 type Revision struct {
 	Version      uint64    `json:"version"`
 	Time         time.Time `json:"time,omitzero"`
+	By           string    `json:"by,omitempty"` // the name of the token, if the node had any
 	Added        int       `json:"added"`
 	Changed      int       `json:"changed"`
 	Removed      int       `json:"removed"`

@@ -81,7 +81,7 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 		b = strconv.AppendUint(append(b, `,"rules_version":`...), v.RulesVersion, 10)
 	}
 	if v.UnixMilli != 0 {
-		b = append(appendTime(append(b, `,"time":"`...), v.UnixMilli), '"')
+		b = append(AppendTime(append(b, `,"time":"`...), v.UnixMilli), '"')
 	}
 	if v.Resolution != "" {
 		b = v.Resolution.appendJSON(append(b, `,"resolution":`...))
@@ -89,8 +89,8 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 	return append(b, '}')
 }
 
-// appendTime writes RFC 3339 with milliseconds. The standard library is much quicker without them.
-func appendTime(b []byte, unixMilli int64) []byte {
+// AppendTime writes RFC 3339 with milliseconds. The standard library is much quicker without them.
+func AppendTime(b []byte, unixMilli int64) []byte {
 	at := time.UnixMilli(unixMilli).UTC()
 	b = at.AppendFormat(b, time.RFC3339)
 	ms := at.Nanosecond() / int(time.Millisecond)

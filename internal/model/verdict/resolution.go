@@ -78,7 +78,7 @@ func (p PackedResolution) appendJSON(b []byte) []byte {
 	if b = event.AppendString(append(b, `{"as":`...), r.As); r.Note != "" {
 		b = event.AppendString(append(b, `,"note":`...), r.Note)
 	}
-	return append(appendTime(append(b, `,"time":"`...), r.UnixMilli), `"}`...)
+	return append(AppendTime(append(b, `,"time":"`...), r.UnixMilli), `"}`...)
 }
 
 // MarshalJSON gives what users see of the resolution.

@@ -3,6 +3,7 @@ package verdict
 
 import (
 	"slices"
+	"strings"
 
 	"rove.example/rove/internal/model/event"
 )
@@ -93,6 +94,14 @@ type Verdict struct {
 	Resolution PackedResolution
 
 	unknownReason string // the code, if Reason is Unknown
+}
+
+// Clone returns a copy that no longer aliases a monitor or an event.
+func (v Verdict) Clone() Verdict {
+	for _, text := range [...]*string{&v.Rule, &v.Key, &v.Trigger.Source, &v.Message, (*string)(&v.Finding)} {
+		*text = strings.Clone(*text)
+	}
+	return v
 }
 
 // ReasonCode is the reason as users see it, even if this program doesn't know it.

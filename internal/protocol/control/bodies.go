@@ -127,9 +127,10 @@ type request struct {
 	Connector rulebook.Connector `proto:"75"`
 	Cursors   []cluster.Cursor   `proto:"169"`
 
-	Retentions []cluster.Retention `proto:"20"` // of the rules
-	After      outside.ChangeID    `proto:"21"` // the change of the rules that this one must directly follow
-	Unused     []uint64            `proto:"25"` // versions of the rules, or IDs of StoredDrops
+	Signature  cluster.Signature   `proto:"630"` // of a withdrawal
+	Retentions []cluster.Retention `proto:"20"`  // of the rules
+	After      outside.ChangeID    `proto:"21"`  // the change of the rules that this one must directly follow
+	Unused     []uint64            `proto:"25"`  // versions of the rules, or IDs of StoredDrops
 }
 
 type answer struct {

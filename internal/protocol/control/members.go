@@ -21,6 +21,14 @@ const (
 
 var stateNames = [...]string{cluster.Up: "up", cluster.Leaving: "leaving", cluster.Down: "down", cluster.Left: "left"}
 
+// LastNode returns the highest id that has been given, or 0 while there is no view.
+func (c *Control) LastNode() cluster.NodeID {
+	if c.state == nil {
+		return 0
+	}
+	return c.state.LastNode
+}
+
 // admit puts a process in a draft, under its name's id. A process that the cluster forgot keeps the id that it had.
 func admit(s *state.State, n cluster.Node) cluster.NodeID {
 	if known := s.Named(n.Name); known != nil {

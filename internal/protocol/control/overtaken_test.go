@@ -5,13 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 )
 
 func TestAChangeThatComesLateUndoesNoLaterOne(t *testing.T) {
 	for name, change := range map[string]func(*machine, func(uint64, error)){
-		"put":      func(m *machine, done func(uint64, error)) { m.PutRules("older", done) },
-		"withdraw": func(m *machine, done func(uint64, error)) { m.Withdraw("parcel", "rule", done) },
+		"put": func(m *machine, done func(uint64, error)) { m.PutRules("older", done) },
+		"withdraw": func(m *machine, done func(uint64, error)) {
+			m.Withdraw(cluster.Withdrawal{Entity: "parcel", Rule: "rule"}, done)
+		},
 	} {
 		// The later put may be of the text that is in force already, and so make no version.
 		for _, later := range []string{"first", "newer"} {

@@ -88,8 +88,8 @@ func (c *Control) PutRules(text string, done func(version uint64, err error), en
 }
 
 // Withdraw stops a rule in every version of the rules. When done is called, View has the version that says so. It may be overtaken as PutRules may.
-func (c *Control) Withdraw(entity, rule string, done func(version uint64, err error)) {
-	c.call(request{Op: opWithdraw, After: c.LastChange(), Entity: entity, Data: []byte(rule)}, done)
+func (c *Control) Withdraw(w cluster.Withdrawal, done func(version uint64, err error)) {
+	c.call(request{Op: opWithdraw, After: c.LastChange(), Entity: w.Entity, Data: []byte(w.Rule), Signature: w.Signature}, done)
 }
 
 // Announce stores what a connector says of itself. When done is called, View has a version of the rules for which that holds.

@@ -39,8 +39,8 @@ func (c *Core) PutRules(text string, done func(version uint64, err error), entit
 }
 
 // Withdraw stops a rule, and is done once no shard can commit another verdict of it.
-func (c *Core) Withdraw(entity, rule string, done func(version uint64, err error)) {
-	c.control.Withdraw(entity, rule, c.onceInForce(done))
+func (c *Core) Withdraw(w cluster.Withdrawal, done func(version uint64, err error)) {
+	c.control.Withdraw(w, c.onceInForce(done))
 }
 
 // Announce stores what a connector says of itself, and is done once every shard knows.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -50,7 +51,7 @@ func TestAWithdrawalStopsTheSearchesOfItsRule(t *testing.T) {
 	if workFor(h, 1); len(stopped(h)) > 0 {
 		t.Fatal("a change that withdraws nothing stopped the search")
 	}
-	h.env.View.Withdraw("f", "r")
+	h.env.View.Withdraw(cluster.Withdrawal{Entity: "f", Rule: "r"})
 	if workFor(h, 1); len(stopped(h)) != 1 {
 		t.Fatal("the search goes on")
 	}
@@ -99,7 +100,7 @@ func TestADelegatedRepeatIsKnownByItsRoundedDigest(t *testing.T) {
 func TestADelegationLeavesOutWhatOnlyAWithdrawnRuleReads(t *testing.T) {
 	h := hostOfOneShard("entity: f\nrules:\n- {name: r, when: x as x, assert: x.card != ''}\n")
 	unaware := h.env.Rules(1).Entity("f")
-	h.env.View.Withdraw("f", "r")
+	h.env.View.Withdraw(cluster.Withdrawal{Entity: "f", Rule: "r"})
 	_, e, d := delegated(t, h, `{"card":"s3cret"}`)
 	var m monitor.Monitor
 	if err := m.Load(unaware, "k", nil); err != nil {

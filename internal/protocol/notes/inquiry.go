@@ -121,6 +121,7 @@ func (all *inquiries) remove(q *inquiry) {
 func (n *Notes) Ask(e *event.Event) *event.Told {
 	switch {
 	case n.cache.allEmpty(e.After):
+		n.record(e.Subject(), nothingNew)
 		return nothingNew
 	case !n.inquiries.hasRoom(e.After):
 		return pending
@@ -249,10 +250,10 @@ func (n *Notes) end(q *inquiry) *event.Told {
 	n.abandon(q)
 	sure := event.JoinIDs(q.sure, nil)
 	unsure := q.unsure || q.open+len(q.todo) > 0 || slices.ContainsFunc(q.maybe, func(id event.ID) bool { return !event.Covers(sure, id) })
-	if len(sure) == 0 && !unsure {
-		return nothingNew
+	told := nothingNew
+	if len(sure) > 0 || unsure {
+		told = &event.Told{After: sure, Unsure: unsure}
 	}
-	told := &event.Told{After: sure, Unsure: unsure}
 	// Such doubt is a library's, and may settle, unless it is towards the events of a database or a connector. Release 5a0151f3 would wait for these entries.
 	if unsure && n.env.View.Format >= cluster.SixthFormat {
 		told.After = event.JoinIDs(sure, []event.ID{cmp.Or(q.cause, event.Lost)})
@@ -267,7 +268,7 @@ func (n *Notes) end(q *inquiry) *event.Told {
 	return told
 }
 
-// record has an answer that says something put in the trace log.
+// record has an answer put in the trace log. An archive needs the empty ones too, to tell them from those that it has missed.
 func (n *Notes) record(s event.Subject, told *event.Told) {
 	if n.env.Trace != nil {
 		n.env.Trace(&event.Event{Entity: s.Entity, Key: s.Key, ID: s.ID, Type: event.AnswerType, After: told.After, Unsure: told.Unsure})

@@ -28,7 +28,7 @@ func TestALoadedCrowdLearnsOfAWithdrawal(t *testing.T) {
 	if first := h.loadCrowded(queue, &rec); first == nil || h.loadCrowded(queue, &rec) != first {
 		t.Fatal("the monitor did not stay loaded")
 	}
-	e.View.Withdraw("f", "r")
+	e.View.Withdraw(cluster.Withdrawal{Entity: "f", Rule: "r"})
 	loaded := h.loadCrowded(queue, &rec)
 	loaded.Fold(&event.Event{Type: "t", ID: event.ID{Source: "s", Seq: 1}}, 0, time.Second)
 	if verdicts := loaded.Verdicts(); len(verdicts) > 0 {

@@ -21,8 +21,8 @@ func (s Source) given() bool { return s != Source{} }
 
 // Config says where a node's secrets are.
 type Config struct {
-	Token, EmitToken, ReadToken, ResolveToken, SetToken, ClusterKey Source
-	TLSCert, TLSKey                                                 string // PEM files
+	Token, EmitToken, ReadToken, ResolveToken, ArchiveToken, SetToken, ClusterKey Source
+	TLSCert, TLSKey                                                               string // PEM files
 	// PlainHTTP lets tokens come from other machines with no TLS, as behind a service mesh.
 	PlainHTTP bool
 }
@@ -45,8 +45,8 @@ func Load(c Config) (*Secrets, error) {
 	switch {
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return nil, errors.New("--tls-cert and --tls-key go together")
-	case !c.Token.given() && (c.EmitToken.given() || c.ReadToken.given() || c.ResolveToken.given() || c.SetToken.given()):
-		return nil, errors.New("tokens to emit, to read, to resolve or for a rule set need one to administer as well: set ROVE_TOKEN or --token-file")
+	case !c.Token.given() && (c.EmitToken.given() || c.ReadToken.given() || c.ResolveToken.given() || c.ArchiveToken.given() || c.SetToken.given()):
+		return nil, errors.New("tokens to emit, to read, to resolve, to archive or for a rule set need one to administer as well: set ROVE_TOKEN or --token-file")
 	}
 	s := &Secrets{}
 	if c.Token.given() {
@@ -56,6 +56,7 @@ func Load(c Config) (*Secrets, error) {
 	s.addList("ROVE_EMIT_TOKEN or --emit-token-file", c.EmitToken, s.tokenSetter(Emit))
 	s.addList("ROVE_READ_TOKEN or --read-token-file", c.ReadToken, s.tokenSetter(Read))
 	s.addList("ROVE_RESOLVE_TOKEN or --resolve-token-file", c.ResolveToken, s.tokenSetter(Read|Resolve))
+	s.addList("ROVE_ARCHIVE_TOKEN or --archive-token-file", c.ArchiveToken, s.tokenSetter(Read|Archive))
 	s.addList("--set-token-file", c.SetToken, s.setOwners)
 	s.addList("ROVE_CLUSTER_KEY or --cluster-key-file", c.ClusterKey, s.setClusterKeys)
 	if c.TLSCert != "" {

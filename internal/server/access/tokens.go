@@ -21,7 +21,9 @@ const (
 	OwnSet
 	// Resolve comes with Read.
 	Resolve
-	All = Emit | Read | Administer | Resolve
+	// Archive is the right to read all raw events, without knowing their keys. It comes with Read.
+	Archive
+	All = Emit | Read | Administer | Resolve | Archive
 )
 
 // Tokens is the bearer tokens that are valid now. It is safe for concurrent use. A nil *Tokens allows everything to everyone.

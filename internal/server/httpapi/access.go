@@ -31,6 +31,8 @@ func rightsFor(r *http.Request) (access.Rights, string) {
 		return access.Resolve, "resolve or to administer"
 	case path == withdrawPath && !reads: // which checks whose rule it is
 		return access.Administer | access.OwnSet, "administer"
+	case strings.HasPrefix(path, schema.ArchivePath):
+		return access.Archive, "archive or to administer"
 	case strings.HasPrefix(path, backupPath):
 	case path == verdictsPath, path == holdPath, reads && (path == "/" || path == "/metrics" || strings.HasPrefix(path, "/v1/")):
 		return access.Read, "read"
@@ -76,6 +78,17 @@ func notOwner(set string) error {
 
 func (s *Server) administers(r *http.Request) bool {
 	return s.options.Tokens.RightsOf(bearer(r))&access.Administer != 0
+}
+
+// author names the token with which a call changes a rule set, or is "" if the node has no tokens.
+func (s *Server) author(r *http.Request, set string) string {
+	switch {
+	case s.options.Tokens == nil:
+		return ""
+	case s.administers(r):
+		return "administrator"
+	}
+	return "set:" + set
 }
 
 // whileAuthorized ends a lasting call when its token is withdrawn.

@@ -15,15 +15,17 @@ func TestEachTokenAllowsOnlyItsOwnCalls(t *testing.T) {
 	h.server.options.Tokens.Set(access.Emit, []string{"emitter"})
 	h.server.options.Tokens.Set(access.Read, []string{"reader"})
 	h.server.options.Tokens.Set(access.Read|access.Resolve, []string{"resolver"})
+	h.server.options.Tokens.Set(access.Read|access.Archive, []string{"archiver"})
 	paths := h.server.routes()
 	paths["/debug/pprof/heap"], paths["/v1/../debug/pprof/heap"] = methods{http.MethodGet: nil}, methods{http.MethodGet: nil}
 	for path, handlers := range paths {
 		for method := range handlers {
 			sends, open := path == "/v1/events" || path == "/v1/stream" || path == connectorCursorsPath || path == connectorsPath && method == http.MethodPost, path == "/readyz" || path == "/v1/cluster"
-			secret := handlers[method] == nil || strings.HasPrefix(path, backupPath)
+			archives := strings.HasPrefix(path, "/v1/archive/")
+			secret := handlers[method] == nil || archives || strings.HasPrefix(path, backupPath)
 			reads := path == verdictsPath || path == holdPath || method == http.MethodGet && !sends && !secret
 			for token, want := range map[string]bool{
-				testToken: true, "emitter": sends || open || path == tokenPath, "reader": reads, "resolver": reads || path == resolvePath,
+				testToken: true, "emitter": sends || open || path == tokenPath, "reader": reads, "resolver": reads || path == resolvePath, "archiver": reads || archives,
 			} {
 				req := h.request(method, path, nil)
 				req.Header.Set("Authorization", "Bearer "+token)

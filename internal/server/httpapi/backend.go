@@ -71,7 +71,7 @@ type Backend interface {
 	// entities has the retention of each entity in it.
 	PutRules(ctx context.Context, after request.ChangeID, text string, entities ...cluster.Retention) (version uint64, err error)
 	// Withdraw stops a rule in every version, and returns once no further verdict of it can be published.
-	Withdraw(ctx context.Context, after request.ChangeID, entity, rule string) (version uint64, err error)
+	Withdraw(ctx context.Context, after request.ChangeID, w cluster.Withdrawal) (version uint64, err error)
 	// Announce stores what a connector says of itself, if there is room.
 	Announce(ctx context.Context, connector rulebook.Connector) error
 	// StoreCursors stores those that follow the stored ones, if any, and returns a view with all changes so far.
@@ -125,6 +125,8 @@ type Standing struct {
 	Trouble string
 	// Leader is the control group's leader, or 0 while this node hears from none.
 	Leader cluster.NodeID
+	// LastNode is the highest id that any node has had.
+	LastNode cluster.NodeID
 	// Stopping means that the node has been told to leave or restart, which the view may not show yet.
 	Stopping bool
 	// Refusal names a member that runs and can't be talked to, with the cause, or is "".

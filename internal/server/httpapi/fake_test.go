@@ -272,9 +272,9 @@ func (f *fake) Announce(_ context.Context, c rulebook.Connector) error {
 	return nil
 }
 
-func (f *fake) Withdraw(_ context.Context, _ request.ChangeID, entity, rule string) (uint64, error) {
+func (f *fake) Withdraw(_ context.Context, _ request.ChangeID, w cluster.Withdrawal) (uint64, error) {
 	f.change(func(s *Standing) {
-		s.View.Withdraw(entity, rule)
+		s.View.Withdraw(w)
 		s.Rules = env.RulesInForce(s.Rules, s.View, uint64(len(s.View.Rules)))
 	})
 	return uint64(len(f.Standing().View.Rules)), nil

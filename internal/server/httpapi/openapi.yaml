@@ -617,6 +617,39 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/archive/nodes:
+    get:
+      operationId: getArchiveNodes
+      summary: List the nodes that may have events, for `rove archive`
+      responses:
+        "200": {description: An object that only `rove archive` reads., content: {application/json: {schema: {type: object, additionalProperties: true}}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/archive/events:
+    post:
+      operationId: readArchiveEvents
+      summary: Read the next events in any node's trace log, for `rove archive`
+      requestBody: {required: true, content: {application/json: {schema: {type: object, additionalProperties: true}}}}
+      responses:
+        "200": {description: Bytes that only `rove archive` reads., content: {application/octet-stream: {}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/archive/rules:
+    get:
+      operationId: getArchiveRules
+      summary: List the next changes of the rules, and the rules in force, for `rove archive`
+      parameters:
+        - {name: after, in: query, schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {description: An object that only `rove archive` reads., content: {application/json: {schema: {type: object, additionalProperties: true}}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/backup/view:
     get:
       operationId: backUpView
@@ -1150,12 +1183,27 @@ components:
         etag: {type: string, description: "The set's ETag, without its quotes, if that is more than the version."}
         revisions: {type: array, description: The newest first., items: {$ref: "#/components/schemas/Revision"}}
         deleted: {type: boolean, description: The newest was a deletion.}
+        withdrawals:
+          type: array
+          description: The last of each rule, the newest first.
+          items:
+            type: object
+            required: [version, time, change, set, entity, rule]
+            properties:
+              version: {$ref: "#/components/schemas/Count"}
+              time: {type: string, format: date-time}
+              change: {type: string, enum: [withdraw]}
+              by: {type: string, description: As in a revision.}
+              set: {type: string}
+              entity: {type: string}
+              rule: {type: string}
     Revision:
       type: object
       required: [version, added, changed, removed]
       properties:
         version: {$ref: "#/components/schemas/Count"}
         time: {type: string, format: date-time, description: A release without rule sets recorded no time and no counts.}
+        by: {type: string, description: "The token's name, `administrator` or `set:NAME`, if the node had tokens."}
         added: {$ref: "#/components/schemas/Count"}
         changed: {$ref: "#/components/schemas/Count"}
         removed: {$ref: "#/components/schemas/Count"}

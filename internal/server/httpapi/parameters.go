@@ -13,15 +13,16 @@ import (
 
 // parameters lists what each call with a fixed path under /v1/ takes in its query or form. Any other takes none.
 var parameters = map[string][]string{
-	verdictsPath:           withFilter("after", "follow", "part"),
-	holdPath:               withFilter("after", "part"),
-	searchPath:             withFilter("limit", "page"),
-	summaryPath:            withFilter("group_by", "limit", "minutes"),
-	newestPath:             {"entity", "limit", "outcome", "rule", "shadow"},
-	"/v1/drop-filters/end": {"id"},
-	tokenPath:              {"entity", "key"},
-	removePath:             {"node"},
-	withdrawPath:           {"entity", "rule"},
+	verdictsPath:            withFilter("after", "follow", "part"),
+	holdPath:                withFilter("after", "part"),
+	searchPath:              withFilter("limit", "page"),
+	summaryPath:             withFilter("group_by", "limit", "minutes"),
+	newestPath:              {"entity", "limit", "outcome", "rule", "shadow"},
+	"/v1/drop-filters/end":  {"id"},
+	schema.ArchiveRulesPath: {"after"},
+	tokenPath:               {"entity", "key"},
+	removePath:              {"node"},
+	withdrawPath:            {"entity", "rule"},
 }
 
 func withFilter(names ...string) []string {

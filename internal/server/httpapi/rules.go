@@ -143,11 +143,13 @@ func (s *Server) postWithdraw(c *change) (any, error) {
 	if entity == "" || rule == "" {
 		return nil, refusal(schema.BadRequest, "name the rule with ?entity=ENTITY&rule=RULE")
 	}
-	if err := s.mayWithdraw(r, entity, rule); err != nil {
+	set, err := s.mayWithdraw(r, entity, rule)
+	if err != nil {
 		return nil, err
 	}
+	signature := cluster.Signature{Set: set, By: s.author(r, set), UnixMilli: uint64(time.Now().UnixMilli())}
 	version, err := c.ofRules(func(ctx context.Context, after request.ChangeID) (uint64, error) {
-		return s.backend.Withdraw(ctx, after, entity, rule)
+		return s.backend.Withdraw(ctx, after, cluster.Withdrawal{Entity: entity, Rule: rule, Signature: signature})
 	})
 	if err != nil {
 		return nil, err
@@ -157,28 +159,28 @@ func (s *Server) postWithdraw(c *change) (any, error) {
 }
 
 // mayWithdraw fails unless some version has the rule, so that a typing error does not pass for a withdrawal.
-// That stops the name in all versions, so a set's token must own it in each.
-func (s *Server) mayWithdraw(r *http.Request, entity, name string) error {
+// That stops the name in all versions, so a set's token must own it in each. It returns the set that had it last.
+func (s *Server) mayWithdraw(r *http.Request, entity, name string) (set string, err error) {
 	ctx := r.Context()
 	standing, err := s.confirmed(ctx, s.backend.Confirm)
 	if err != nil {
-		return err
+		return "", err
 	}
 	missing := refusal(schema.NotFound, "no version of the rules has a rule %.100q for the entity %.100q", name, entity)
-	for set, err := range s.storedRules(ctx, standing.View) {
-		switch rule := set.Entity(entity).Rule(name); {
+	for version, err := range s.storedRules(ctx, standing.View) {
+		switch rule := version.Entity(entity).Rule(name); {
 		case err != nil || ctx.Err() != nil:
-			return cmp.Or(err, ctx.Err())
+			return "", cmp.Or(err, ctx.Err())
 		case rule == nil:
 		case s.administers(r):
-			return nil
+			return rule.Set, nil
 		case !s.options.Tokens.Owns(bearer(r), rule.Set):
-			return notOwner(rule.Set)
+			return "", notOwner(rule.Set)
 		default:
-			missing = nil
+			set, missing = cmp.Or(set, rule.Set), nil
 		}
 	}
-	return missing
+	return set, missing
 }
 
 // describeRules lists the newest rules, without counts.

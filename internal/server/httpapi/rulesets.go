@@ -75,7 +75,7 @@ func bareTag(view *cluster.View, version uint64) string {
 }
 
 func describeRevision(r rulebook.Revision) schema.Revision {
-	described := schema.Revision{Version: r.Version, Added: r.Added, Changed: r.Changed, Removed: r.Removed, ExistingKeys: r.ExistingKeys}
+	described := schema.Revision{Version: r.Version, By: r.By, Added: r.Added, Changed: r.Changed, Removed: r.Removed, ExistingKeys: r.ExistingKeys}
 	if r.Rollback || r.Forward {
 		described.Rollback = &r.Rollback
 	}
@@ -101,6 +101,11 @@ func (s *Server) getRuleSetHistory(r *http.Request) (any, error) {
 	answer := schema.RuleSetHistory{Deleted: len(set.Text) == 0, ETag: bareTag(standing.View, set.Latest().Version)}
 	for _, put := range set.History {
 		answer.Revisions = append(answer.Revisions, describeRevision(put))
+	}
+	for _, w := range standing.View.Withdrawals {
+		if w.Set == set.Name {
+			answer.Withdrawals = append(answer.Withdrawals, describeWithdrawal(w))
+		}
 	}
 	return answer, nil
 }
@@ -201,7 +206,8 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 	p.describe(standing.Rules)
 	undoes := p.r.Header.Get(schema.RollbackHeader)
 	revision := rulebook.Revision{
-		Version: newest + 1, UnixMilli: time.Now().UnixMilli(), ExistingKeys: p.existingKeys, Rollback: undoes == "true", Forward: undoes == "false",
+		Version: newest + 1, UnixMilli: time.Now().UnixMilli(), By: p.server.author(p.r, p.name),
+		ExistingKeys: p.existingKeys, Rollback: undoes == "true", Forward: undoes == "false",
 		Added: len(p.answer.Added), Changed: len(p.answer.Changed), Removed: len(p.answer.Removed),
 	}
 	retentions := p.retentions(standing.Rules)

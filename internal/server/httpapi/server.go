@@ -89,6 +89,8 @@ type Server struct {
 	overdue   atomic.Int64 // see admitOverdue
 	stalls    stalls
 
+	archivers archivers
+
 	ingest   *ingest.Server
 	rings    *agent.Agent
 	drained  []agent.Place
@@ -108,7 +110,7 @@ type Server struct {
 func New(b Backend, o Options) *Server {
 	s := &Server{
 		backend: b, options: o, log: o.Log, mux: http.NewServeMux(),
-		seen: newSeenTypes(), readerTimeout: time.Minute, dearCalls: newDearCalls(),
+		seen: newSeenTypes(), readerTimeout: time.Minute, dearCalls: newDearCalls(), archivers: archivers{readAt: map[share]time.Time{}},
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -122,6 +124,7 @@ func New(b Backend, o Options) *Server {
 	b.Handle(statsTopic, s.answerStats)
 	b.Handle(prepareTopic, s.answerPrepare)
 	b.Handle(traceTopic, s.answerTrace)
+	b.Handle(tailTopic, s.answerTail)
 	b.Handle(flaggedTopic, s.answerFlagged)
 	if o.Trace != nil {
 		s.spawn(func() { o.Trace.Sift(s.ctx, s.pickFlagged) })
@@ -186,6 +189,9 @@ func (s *Server) routes() map[string]methods {
 		"/v1/cluster/stop-marking":    {post: s.asChange(s.postStopMarking)},
 		backupPath + "view":           {get: s.getBackupView},
 		backupPath + "shards/{shard}": {get: s.getBackupShard},
+		schema.ArchiveNodesPath:       {get: s.asJSON(s.getArchiveNodes)},
+		schema.ArchiveEventsPath:      {post: s.postArchiveEvents},
+		schema.ArchiveRulesPath:       {get: s.asJSON(s.getArchiveRules)},
 		"/v1/drop-filters":            {get: s.asJSON(s.getDropFilters)},
 		"/v1/drop-filters/end":        {post: s.asChange(s.postEndDropFilter)},
 		removePath:                    {post: s.asChange(s.postRemove)},
@@ -270,7 +276,9 @@ func (s *Server) submit(standing *Standing, b request.Batch) {
 	if s.options.Trace != nil {
 		s.options.Trace.Append(b.Events)
 	}
-	s.backend.Submit(b)
+	if !s.archivers.ended.Load() { // after that, the sender's connection is about to be cut
+		s.backend.Submit(b)
+	}
 }
 
 // spawn runs f in a goroutine that Close waits for. After Close it only returns false.

@@ -70,8 +70,7 @@ func (s *Server) rawEvents(ctx context.Context, entity, key string) (schema.Trac
 	for i, arrival := range trace.Events {
 		e := events[i]
 		if answer := answers[e.ID]; answer != nil && e.HasReferences() {
-			e.After = slices.DeleteFunc(event.JoinIDs(e.After, answer.After), func(id event.ID) bool { _, refers := event.ReferenceOf(id); return refers })
-			e.Unsure = e.Unsure || answer.Unsure
+			e.Resolve(answer)
 			arrival.Resolved = traceLine(e)
 		}
 		if e.Type != event.AnswerType {

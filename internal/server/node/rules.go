@@ -22,8 +22,8 @@ func (n *node) PutRules(ctx context.Context, after request.ChangeID, text string
 }
 
 // Withdraw implements httpapi.Backend.
-func (n *node) Withdraw(ctx context.Context, after request.ChangeID, entity, rule string) (uint64, error) {
-	return n.changeRules(ctx, after, func(done func(uint64, error)) { n.core.Enter().Withdraw(entity, rule, done) })
+func (n *node) Withdraw(ctx context.Context, after request.ChangeID, w cluster.Withdrawal) (uint64, error) {
+	return n.changeRules(ctx, after, func(done func(uint64, error)) { n.core.Enter().Withdraw(w, done) })
 }
 
 // Announce implements httpapi.Backend.

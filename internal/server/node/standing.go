@@ -75,7 +75,7 @@ func (n *node) checkHealth() {
 // publishStanding runs on the core's goroutine.
 func (n *node) publishStanding() {
 	control, last := n.core.Peek().Control(), n.standing.Load()
-	s := httpapi.Standing{Self: control.Self(), View: n.core.Peek().View(), Leader: control.Leader(), Why: control.Why()}
+	s := httpapi.Standing{Self: control.Self(), View: n.core.Peek().View(), Leader: control.Leader(), Why: control.Why(), LastNode: control.LastNode()}
 	if s.View != nil {
 		if n.admitted.IsZero() {
 			n.admitted = time.Now()

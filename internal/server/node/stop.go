@@ -78,6 +78,7 @@ func (n *node) stopServing(server *http.Server, handler *httpapi.Server) {
 	n.closing.Store(true)
 	n.await(drainLimit, func() bool { return !n.core.Peek().Busy() })
 	handler.Close()
+	handler.AwaitArchivers()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	_ = server.Shutdown(ctx)                           // what is left is cut off by Close

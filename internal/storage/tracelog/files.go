@@ -96,6 +96,8 @@ func openFiles(dir string, o Options) (*files, error) {
 		f.sealed, f.active.number = append(f.sealed, s), s.number+1
 		f.bytes.Add(s.bytes)
 	}
+	// A reader's place names a segment, so no number comes again, even on another disk.
+	f.active.number = max(f.active.number, int(time.Now().UnixMilli()/10))
 	f.expire()
 	return f, nil
 }

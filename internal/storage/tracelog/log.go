@@ -1,5 +1,5 @@
 // Package tracelog keeps the raw events that a node took in, so that a user can
-// see one key's events later.
+// see one key's events later, and an archiver can follow its [Log.Tail].
 //
 // The log is an aid, not a promise: it is never synced, it drops events rather
 // than wait for the disk, and its oldest files go when it is too big or too old, or the disk is short of room.
@@ -65,18 +65,20 @@ type Stats struct {
 
 // Log is a node's trace log. It is safe for concurrent use.
 type Log struct {
-	files *files
+	files  *files
+	origin uint32
 
 	mu           sync.Mutex
 	filling      []byte
 	full, spare  [][]byte
 	waitingBytes int
+	number       uint32 // of the last event
 	closed       bool
 
 	wake    chan struct{}
 	crowded chan struct{} // wakes Sift
 	keeps   chan sifted
-	flushes chan chan struct{} // each is closed once all earlier events are written
+	flushes chan chan written // each is answered once all earlier events are written
 	stop    chan struct{}
 	stopped chan struct{}
 
@@ -91,7 +93,11 @@ func Open(dir string, o Options) (*Log, error) {
 		o.usage = vfs.Default.GetDiskUsage
 	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	f, err := openFiles(dir, o)
+	var f *files
+	origin, number, err := takeNumbers(dir)
+	if err == nil {
+		f, err = openFiles(dir, o)
+	}
 	if err == nil {
 		o.MaxBytes /= 2
 		f.kept, err = openFiles(filepath.Join(dir, "kept"), o)
@@ -100,7 +106,7 @@ func Open(dir string, o Options) (*Log, error) {
 		return nil, fmt.Errorf("open the trace log in %s: %w", dir, err)
 	}
 	l := &Log{
-		files: f, wake: make(chan struct{}, 1), flushes: make(chan chan struct{}),
+		files: f, origin: origin, number: number, wake: make(chan struct{}, 1), flushes: make(chan chan written),
 		crowded: make(chan struct{}, 1), keeps: make(chan sifted),
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
@@ -120,6 +126,8 @@ func (l *Log) Append(events []event.Event) {
 	now := time.Now().UnixNano()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	first := l.number + 1
+	l.number += uint32(len(events))
 	for i := range events {
 		if l.waitingBytes >= maxWaitingBytes || l.closed {
 			l.dropped.Add(uint64(len(events) - i))
@@ -128,7 +136,7 @@ func (l *Log) Append(events []event.Event) {
 		if l.filling == nil {
 			l.filling = l.emptyBuffer()
 		}
-		l.filling = appendRecord(l.filling, &events[i], now)
+		l.filling = appendRecord(l.filling, &events[i], first+uint32(i), now)
 		if len(l.filling) >= fullBytes {
 			l.handOver()
 			nudge(l.wake)
@@ -199,10 +207,11 @@ func (l *Log) run() {
 				nudge(l.crowded)
 			}
 		case done := <-l.flushes:
-			l.write(true)
-			close(done)
+			at := time.Now()
+			number := l.write(true)
+			done <- written{append(slices.Clone(l.files.sealed), l.files.active), number, at}
 		case <-l.stop:
-			l.write(true)
+			l.files.warn(saveNumber(l.files.dir, numberFile, l.write(true)))
 			l.files.seal()
 			l.files.kept.seal()
 			return
@@ -210,13 +219,13 @@ func (l *Log) run() {
 	}
 }
 
-// write writes the full buffers, and the one being filled if all is set.
-func (l *Log) write(all bool) {
+// write writes the full buffers, and the one being filled if all is set. It then returns the number of their last event.
+func (l *Log) write(all bool) (number uint32) {
 	l.mu.Lock()
 	if all {
 		l.handOver()
 	}
-	full := l.full
+	full, number := l.full, l.number
 	l.full = nil
 	l.mu.Unlock()
 	for _, buf := range full {
@@ -229,21 +238,13 @@ func (l *Log) write(all bool) {
 		}
 		l.mu.Unlock()
 	}
+	return number
 }
 
 // Find returns the events of one key that the log still has, oldest first, with
 // any repeats. Their digests are not set. If they take over 64 MiB, it returns the newest.
 func (l *Log) Find(entity, key string) ([]Entry, error) {
-	done, timeout := make(chan struct{}), time.After(diskTimeout)
-	select {
-	case l.flushes <- done:
-		select {
-		case <-done:
-		case <-timeout:
-		}
-	case <-l.stopped:
-	case <-timeout:
-	}
+	_, _ = l.flush() // a stuck disk may still have the earlier events
 	// An event that leaves the first files during the search is in the second by then.
 	entries, err := l.files.find(entity, key)
 	kept, keptErr := l.files.kept.find(entity, key)

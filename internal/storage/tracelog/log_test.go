@@ -57,7 +57,9 @@ func find(t testing.TB, l *Log, key string) []event.Event {
 // filesIn lists those of a log, with its kept ones.
 func filesIn(t *testing.T, dir string) []string {
 	t.Helper()
-	return slices.DeleteFunc(append(glob(t, dir, "*"), glob(t, dir, "*/*")...), func(path string) bool { return path == filepath.Join(dir, "kept") })
+	return slices.DeleteFunc(append(glob(t, dir, "*"), glob(t, dir, "*/*")...), func(path string) bool {
+		return path == filepath.Join(dir, "kept") || filepath.Base(path) == originFile || filepath.Base(path) == numberFile
+	})
 }
 
 func glob(t *testing.T, dir, pattern string) []string {
@@ -116,7 +118,7 @@ func TestDamagedItemsArePassedOver(t *testing.T) {
 	for _, inBundles := range []bool{false, true} {
 		var data []byte
 		for _, e := range events {
-			r := appendRecord(nil, &e, time.Now().UnixNano())
+			r := appendRecord(nil, &e, 0, time.Now().UnixNano())
 			if item(r).seal(); inBundles {
 				r = appendBundles(nil, r, func(record, int) {})
 			}
@@ -186,7 +188,7 @@ func TestStuckOrFailingDiskDropsAndCounts(t *testing.T) {
 	dir := t.TempDir()
 	l := open(t, dir, Options{})
 	// Opening a pipe blocks until it has a reader, and writing at an offset then fails.
-	pipe := l.files.path(eventsPattern, 0)
+	pipe := l.files.path(eventsPattern, l.files.active.number)
 	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -218,7 +220,7 @@ func fill(l *Log, batches int, each func([]event.Event)) {
 		batch[0].Key = fmt.Sprint("Q", i%(batches/12+1))
 		each(batch)
 		if i%20 == 0 { // keep to the disk's pace
-			done := make(chan struct{})
+			done := make(chan written, 1)
 			l.flushes <- done
 			<-done
 		}

@@ -15,7 +15,7 @@ import (
 // record is one event as a segment holds it:
 //
 //	length    4 bytes  of the whole record
-//	checksum  4 bytes  CRC-32C of what follows, or 0 in a bundle
+//	checksum  4 bytes  CRC-32C of what follows, or in a bundle the event's number (see tail.go)
 //	hash      4 bytes  of the key
 //	time      8 bytes  Unix nanoseconds
 //	event              as package clientproto encodes it
@@ -23,23 +23,34 @@ type record []byte
 
 const (
 	lengthBytes = 4
+	timeOffset  = 12
 	headerBytes = 20
 )
 
 // HashKey is what the log knows a key by. Different keys may share one.
 func HashKey(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
 
-func appendRecord(b []byte, e *event.Event, unixNano int64) []byte {
+func appendRecord(b []byte, e *event.Event, number uint32, unixNano int64) []byte {
 	start := len(b)
-	b = codec.Fixed64(codec.Fixed32(codec.Fixed64(b, 0), HashKey(e.Key)), uint64(unixNano))
+	b = codec.Fixed64(codec.Fixed32(codec.Fixed64(b, uint64(number)<<32), HashKey(e.Key)), uint64(unixNano))
 	b = clientproto.AppendEvent(b, e)
+	if e.Age > 0 || e.Earlier > 0 {
+		b = clientproto.AddAge(b, start+headerBytes, e.Age)
+	}
+	if e.Earlier > 0 {
+		b = clientproto.AddEarlier(b, start+headerBytes, e.Earlier)
+	}
 	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start))
 	return b
 }
 
+func (r record) number() uint32 { return binary.LittleEndian.Uint32(r[4:]) }
+
 func (r record) hash() uint32 { return binary.LittleEndian.Uint32(r[8:]) }
 
-func (r record) time() time.Time { return time.Unix(0, int64(binary.LittleEndian.Uint64(r[12:]))) }
+func (r record) time() time.Time {
+	return time.Unix(0, int64(binary.LittleEndian.Uint64(r[timeOffset:])))
+}
 
 // entry decodes the record, which the entry then aliases.
 func (r record) entry() (e Entry, ok bool) {

@@ -14,6 +14,7 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/durable"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -60,7 +61,7 @@ func TestAlertsOutlastARestartOfBothPrograms(t *testing.T) {
 	c := configFor(t, count, receiver)
 	runUntil(t, c, "all are delivered", func() bool { return storedCursor(c) == count })
 	must(t, receiver.Notify(t.Context(), Notice{ID: "1"}))
-	must(t, writeSynced(c.CursorFile+".firing", os.O_APPEND, []byte("\n{\"labels\":{\"cut sh")))
+	must(t, durable.Write(c.CursorFile+".firing", os.O_APPEND, []byte("\n{\"labels\":{\"cut sh")))
 
 	c.Receiver, err = NewAlertmanager(second, "", "https://rove.example/", time.Hour)
 	must(t, err)

@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"sync/atomic"
-	"syscall"
 
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/durable"
 )
 
 const cursorFormat = 1
@@ -17,7 +17,7 @@ const cursorFormat = 1
 // cursorFile is the forwarder's memory, locked against a second forwarder.
 type cursorFile struct {
 	path  string
-	lock  *os.File
+	close func()
 	state cursorState
 	// onDisk is the cursor from which a restart would begin. Any goroutine may read it.
 	onDisk atomic.Value
@@ -32,17 +32,14 @@ type cursorState struct {
 }
 
 func openCursorFile(path string, outcomes verdict.Outcomes) (*cursorFile, error) {
-	lock, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
+	lock, err := durable.TakeLock(path + ".lock")
+	if errors.Is(err, durable.ErrLocked) {
+		return nil, fmt.Errorf("cursor file %s: another forwarder is using it", path)
+	} else if err != nil {
 		return nil, err
 	}
-	f := &cursorFile{path: path, lock: lock}
-	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		err = errors.New("another forwarder is using it")
-	} else if err == nil {
-		err = f.load(outcomes.String())
-	}
-	if err != nil {
+	f := &cursorFile{path: path, close: lock.Release}
+	if err := f.load(outcomes.String()); err != nil {
 		f.close()
 		return nil, fmt.Errorf("cursor file %s: %w", path, err)
 	}
@@ -74,7 +71,7 @@ func (f *cursorFile) advance(cursor string) error {
 	f.state.Cursor = cursor
 	text, err := json.Marshal(f.state)
 	if err == nil {
-		err = replaceFile(f.path, append(text, '\n'))
+		err = durable.Replace(f.path, append(text, '\n'))
 	}
 	if err != nil {
 		return fmt.Errorf("storing the cursor: %w", err)
@@ -86,35 +83,4 @@ func (f *cursorFile) advance(cursor string) error {
 func (f *cursorFile) stored() string {
 	cursor, _ := f.onDisk.Load().(string)
 	return cursor
-}
-
-// close unlocks the file first, since a process that is being started shares its lock for a moment.
-func (f *cursorFile) close() {
-	_ = syscall.Flock(int(f.lock.Fd()), syscall.LOCK_UN) // if that fails, closing does it soon enough
-	f.lock.Close()
-}
-
-// replaceFile leaves the old file or the new one after a crash.
-func replaceFile(path string, text []byte) error {
-	if err := writeSynced(path+".next", os.O_TRUNC, text); err != nil {
-		return err
-	}
-	return os.Rename(path+".next", path)
-}
-
-func writeSynced(path string, flag int, text []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(text)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -14,6 +14,7 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/durable"
 )
 
 // tape is a Receiver that keeps what it is given.
@@ -91,7 +92,7 @@ func TestTheDigestsAreBoundedAndOutliveATornWrite(t *testing.T) {
 	files.perFile = 10
 	for i := range 25 {
 		must(t, files.add([]verdict.Verdict{*violation(i)}))
-		must(t, writeSynced(files.newer, os.O_APPEND, []byte("torn")))
+		must(t, durable.Write(files.newer, os.O_APPEND, []byte("torn")))
 	}
 	known, err := files.read()
 	must(t, err)

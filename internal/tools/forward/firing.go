@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"rove.example/rove/internal/tools/durable"
 )
 
 // maxFiringBytes bounds the alerts that are kept for reminders: about 60,000. The oldest go first.
@@ -68,7 +70,7 @@ func (f *firingAlerts) add(alerts []raised) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	text := linesOf(alerts)
-	if err := writeSynced(f.path, os.O_APPEND, text); err != nil {
+	if err := durable.Write(f.path, os.O_APPEND, text); err != nil {
 		return fmt.Errorf("storing the firing alerts: %w", err)
 	}
 	f.fileBytes += len(text)
@@ -116,11 +118,11 @@ func (f *firingAlerts) keep(alerts ...raised) {
 // rewrite syncs the directory too, since later alerts go only to the new file.
 func (f *firingAlerts) rewrite() error {
 	text := linesOf(f.alerts)
-	if err := replaceFile(f.path, text); err != nil {
+	if err := durable.Replace(f.path, text); err != nil {
 		return fmt.Errorf("storing the firing alerts: %w", err)
 	}
 	f.fileBytes = len(text)
-	return syncDir(filepath.Dir(f.path))
+	return durable.SyncDir(filepath.Dir(f.path))
 }
 
 // linesOf puts each line's end before it, which also ends a line that a failed write has cut short.

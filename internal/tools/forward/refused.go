@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/durable"
 )
 
 // refusedDir has a file for each verdict or notice that the receiver keeps failing, so that it holds up no other and is not lost.
@@ -24,7 +25,7 @@ func (c *Config) setAside(id string, body []byte, refusal error) error {
 	c.Log.Error("the receiver keeps failing a delivery, which is set aside and tried again", "file", path, "error", refusal)
 	err := os.MkdirAll(dir, 0o700)
 	if err == nil {
-		err = errors.Join(replaceFile(path, body), syncDir(dir), syncDir(filepath.Dir(dir)))
+		err = errors.Join(durable.Replace(path, body), durable.SyncDir(dir), durable.SyncDir(filepath.Dir(dir)))
 	}
 	if err != nil {
 		return fmt.Errorf("setting a delivery aside: %w", err)

@@ -33,7 +33,9 @@ func (s *stage) putRules(text string, entities ...cluster.Retention) {
 func (s *stage) withdraw(n *Node, rule string) {
 	s.t.Helper()
 	done := false
-	n.Do(func(c *core.Core) { c.Withdraw(Entity, rule, func(_ uint64, err error) { done = err == nil }) })
+	n.Do(func(c *core.Core) {
+		c.Withdraw(cluster.Withdrawal{Entity: Entity, Rule: rule}, func(_ uint64, err error) { done = err == nil })
+	})
 	s.await(clientTimeout, "the rule is withdrawn", func() bool { return done })
 }
 

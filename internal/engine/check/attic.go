@@ -11,22 +11,22 @@ import (
 )
 
 const (
-	archiveBuffer = 64 << 10 // bytes held before they go to the file
-	recordUnit    = 16       // records are aligned, so that 32 bits address 64 GiB
-	recordHeader  = 8        // the body's length, and the address of the previous record with the same hash
+	atticBuffer  = 64 << 10 // bytes held before they go to the file
+	recordUnit   = 16       // records are aligned, so that 32 bits address 64 GiB
+	recordHeader = 8        // the body's length, and the address of the previous record with the same hash
 )
 
-// archive keeps the states of ended keys in a temporary file, because a later
+// attic keeps the states of ended keys in a temporary file, because a later
 // event must still be checked against a key's whole past. In memory a key costs
 // only its place in the index. The zero value is ready to use.
-type archive struct {
+type attic struct {
 	index   index // addresses count from 1
 	file    *os.File
 	written int64
 	tail    []byte // records that follow the file's
 }
 
-func (a *archive) put(n name, state []byte) error {
+func (a *attic) put(n name, state []byte) error {
 	start := len(a.tail)
 	address := (a.written+int64(start))/recordUnit + 1
 	if address > math.MaxUint32 {
@@ -36,7 +36,7 @@ func (a *archive) put(n name, state []byte) error {
 	a.tail = append(codec.Bytes(codec.Uint(a.tail, n.rules.Index), n.key), state...)
 	binary.LittleEndian.PutUint32(a.tail[start:], uint32(len(a.tail)-start-recordHeader))
 	a.tail = append(a.tail, make([]byte, -len(a.tail)&(recordUnit-1))...)
-	if len(a.tail) < archiveBuffer {
+	if len(a.tail) < atticBuffer {
 		return nil
 	}
 	if err := a.flush(); err != nil {
@@ -45,7 +45,7 @@ func (a *archive) put(n name, state []byte) error {
 	return nil
 }
 
-func (a *archive) flush() (err error) {
+func (a *attic) flush() (err error) {
 	if a.file == nil {
 		if a.file, err = os.CreateTemp("", "rove-check-"); err != nil {
 			return err
@@ -62,7 +62,7 @@ func (a *archive) flush() (err error) {
 }
 
 // get returns a copy of the state that was put last for a key, or nil.
-func (a *archive) get(n name) ([]byte, error) {
+func (a *attic) get(n name) ([]byte, error) {
 	for address := a.index.get(uint32(n.hash)); address != 0; {
 		offset := int64(address-1) * recordUnit
 		header, err := a.read(offset, recordHeader)
@@ -82,7 +82,7 @@ func (a *archive) get(n name) ([]byte, error) {
 	return nil, nil
 }
 
-func (a *archive) read(offset int64, size uint32) ([]byte, error) {
+func (a *attic) read(offset int64, size uint32) ([]byte, error) {
 	b := make([]byte, size)
 	if offset >= a.written {
 		copy(b, a.tail[offset-a.written:])
@@ -92,7 +92,7 @@ func (a *archive) read(offset int64, size uint32) ([]byte, error) {
 	return b, nil
 }
 
-func (a *archive) close() {
+func (a *attic) close() {
 	if a.file != nil {
 		a.file.Close()
 	}

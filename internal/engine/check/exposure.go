@@ -1,0 +1,113 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// A history may lack any event that arrived in a gap. The invariant is that each verdict on it that is satisfied or violated
+// is also the one on the whole history. An event names its past, so a missing one mostly shows by itself. Only an event that
+// resumes does not, and only a timeout or the settling of doubt takes an absence for a fact.
+// So no doubt settles after a gap, and a key that spans one is marked, as after a drop. See journal/judging-an-archive.md.
+
+// Coverage says which arrivals are known.
+type Coverage struct {
+	gaps []cluster.Span // in order, and apart
+	// through is the time after which any event may be missing.
+	through time.Duration
+}
+
+// NewCoverage returns one with no gap.
+func NewCoverage(through time.Time) *Coverage { return &Coverage{through: clockOf(through)} }
+
+// AddGap says that events which arrived between two times may be missing.
+func (c *Coverage) AddGap(from, to time.Time) {
+	gap := cluster.Span{From: clockOf(from) - clockSlack, To: clockOf(to) + clockSlack}
+	first, end := c.firstEnding(gap.From), c.firstEnding(gap.From)
+	for ; end < len(c.gaps) && c.gaps[end].From <= gap.To; end++ {
+		gap = cluster.Span{From: min(gap.From, c.gaps[end].From), To: max(gap.To, c.gaps[end].To)}
+	}
+	c.gaps = slices.Replace(c.gaps, first, end, gap)
+}
+
+func (c *Coverage) firstEnding(from time.Duration) int {
+	return sort.Search(len(c.gaps), func(i int) bool { return c.gaps[i].To >= from })
+}
+
+func (c *Coverage) hasGap(from, to time.Duration) bool {
+	i := c.firstEnding(from)
+	return to > c.through || i < len(c.gaps) && c.gaps[i].From <= to
+}
+
+// exposure is what the gaps mean for one key.
+type exposure struct {
+	*Coverage
+	pending time.Duration
+	// The key has no event from before born. The history's first and latest arrived at first and last.
+	born, first, last time.Duration
+	// heard has the latest arrival from each process, if there are gaps.
+	heard   map[string]time.Duration
+	doubted bool // some event is only unsure in this history
+}
+
+// begin takes the key's first events. Any before them would be a start's concurrents, or have expired with their monitor.
+func (x *exposure) begin(entity *rules.Entity, events []event.Event, first, retainIdle time.Duration) {
+	x.first, x.last, x.born = first, first, first-retainIdle
+	for i := range events {
+		if typ := entity.Type(events[i].Type); typ != nil && typ.Starts {
+			x.born = first
+		}
+	}
+}
+
+// admit makes an event unsure if it resumes generations that may lie in a gap. It reports whether the key's first gap has begun since its last event.
+func (x *exposure) admit(e *event.Event, now time.Duration) (crossed bool) {
+	crossed, x.last = !x.hasGap(x.born, x.last) && x.hasGap(x.last, now), now
+	x.doubted = x.doubted || e.HasReferences() // their answer is missing
+	process := processOf(e).name
+	if process == "" || len(x.gaps) == 0 && now <= x.through {
+		return crossed
+	}
+	latest, known := x.heard[process]
+	if e.Resumes && x.hasGap(cmp.Or(latest, x.born), now) {
+		e.Unsure, x.doubted = true, true
+	}
+	if x.heard == nil {
+		x.heard = map[string]time.Duration{}
+	}
+	if !known {
+		process = strings.Clone(process)
+	}
+	x.heard[process] = now
+	return crossed
+}
+
+// weigh withdraws a verdict that rests on the absence of an event, if that may lie in a gap.
+func (x *exposure) weigh(v *verdict.Verdict, entity *rules.Entity, now time.Duration) {
+	if !x.hasGap(x.born, now) {
+		return
+	}
+	rule := entity.Rule(v.Rule)
+	switch {
+	case v.Reason == verdict.Overdue && (rule.AnyOrder || x.hasGap(x.first-x.pending, now)):
+	case v.Outcome == verdict.Violated && rule.Unlinked:
+	case v.Reason == verdict.MissingEvent, v.Reason == verdict.Unsure, v.Reason == verdict.Unordered && x.doubted:
+	default:
+		return
+	}
+	v.Outcome, v.Reason, v.Finding = verdict.Inconclusive, verdict.Dropped, ""
+	if v.Message = "it depends on events that the archive may have missed"; len(entity.Starts) == 0 && !x.hasGap(x.first-x.pending, now) {
+		v.Message += `, if the key is older than its first one there: "starts" on the entity would tell`
+	}
+}
+
+// MetGap reports whether the last key may lack an event.
+func (h *History) MetGap() bool { return h.exposure.hasGap(h.exposure.born, h.exposure.through) }

@@ -1,0 +1,282 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// A key's history is judged as a cluster would have: by the times at which its events arrived, with timeouts that run out in between.
+
+// Events of these types stand in a history for what the cluster knew beside the events.
+const (
+	// SuspectedType says that a client may have dropped an event of the key.
+	SuspectedType = "\x00suspected"
+	// UnsettledType says that a doubt did not settle. It comes as long before that verdict as the event's Age.
+	UnsettledType = "\x00unsettled"
+)
+
+const (
+	// windowEvents of a key are held at most, so that the order of generations and the senders' delays are known ahead.
+	windowEvents = 1 << 13
+	// clockSlack is how far the times of two nodes may be off.
+	clockSlack = 2 * time.Second
+	// timeoutLag is how long a cluster takes to fire a deadline.
+	timeoutLag = time.Second
+)
+
+// epoch is time 0 of the monitors. They take it for a cluster's founding.
+var epoch = time.Date(1990, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func clockOf(t time.Time) time.Duration { return max(t.Sub(epoch), 0) }
+
+// Backtest says how histories are judged.
+type Backtest struct {
+	Rules *rules.Set
+	// Against, if set, leaves only the verdicts that it does not give too.
+	Against *rules.Set
+	// InForce has the cluster's rules, or is nil.
+	InForce  *rules.Set
+	Timeouts cluster.Timeouts
+	// Since leaves out the triggers that arrived before it.
+	Since time.Time
+}
+
+// History judges one key after the other, for one goroutine.
+type History struct {
+	Backtest
+	report func(now, was *verdict.Verdict)
+	folder *folder
+	judges []*judge // of Rules, and of Against
+	differ differences
+
+	exposure exposure
+	// The window's events are yet to be folded. They keep their arrivals, whatever their order.
+	window           []event.Event
+	arrivals         []time.Duration
+	heard            []time.Duration
+	begun, undecided bool
+	// unsettledUntil is the end of the time in which doubt does not settle.
+	unsettledUntil time.Duration
+}
+
+// judge is one set's monitor.
+type judge struct {
+	slot    // whose rules are nil if the set has none for the key
+	monitor monitor.Monitor
+	isOld   bool
+	// early has the triggers from before Since that may yet get a verdict after it.
+	early map[event.ID]bool
+}
+
+// NewHistory returns one that reports verdicts, which are valid only during the call. Under Against, either may be nil.
+func NewHistory(ctx context.Context, b Backtest, report func(now, was *verdict.Verdict)) *History {
+	h := &History{Backtest: b, report: report, folder: newFolder(ctx), judges: []*judge{{early: map[event.ID]bool{}}}}
+	if b.Against != nil {
+		h.judges, h.differ = append(h.judges, &judge{isOld: true, early: map[event.ID]bool{}}), differences{}
+	}
+	return h
+}
+
+// Close frees its temporary file.
+func (h *History) Close() { h.folder.close() }
+
+// Monitor is that of the last key, under Rules.
+func (h *History) Monitor() *monitor.Monitor { return &h.judges[0].monitor }
+
+// Begin starts a key.
+func (h *History) Begin(entity, key string, c *Coverage) error {
+	h.begun, h.undecided, h.unsettledUntil, h.exposure = false, false, 0, exposure{Coverage: c, pending: h.Timeouts.Pending}
+	for i, j := range h.judges {
+		j.rules, j.data, j.keySize = [...]*rules.Set{h.Rules, h.Against}[i].Entity(entity), append(j.data[:0], key...), int32(len(key))
+		if j.hash = uint64(i); j.rules == nil {
+			continue
+		}
+		clear(j.early)
+		if err := j.monitor.Load(j.rules, key, nil); err != nil {
+			return err
+		}
+		j.monitor.RunIn(monitor.InCluster)
+		j.monitor.Supervise(h.folder.goOn)
+		j.monitor.Consult(h.folder.consult)
+	}
+	return nil
+}
+
+// Add takes the key's next arrival, and keeps what the event aliases.
+func (h *History) Add(e *event.Event, arrived time.Time) error {
+	h.window, h.arrivals = append(h.window, *e), append(h.arrivals, clockOf(arrived))
+	if last := len(h.window) - 1; e.Source != "" {
+		h.window[last].Emitted = max(h.arrivals[last]-e.Age, 1)
+	}
+	if len(h.window) < windowEvents {
+		return nil
+	}
+	return h.foldFirst(windowEvents / 2)
+}
+
+// End runs the key's timeouts as far as the events are known, and reports whether some instance is still open then.
+func (h *History) End() (open bool, err error) {
+	if err = h.foldFirst(len(h.window)); err != nil {
+		return false, err
+	}
+	h.expire(h.exposure.through-timeoutLag, monitor.Forever)
+	maps.DeleteFunc(h.differ, func(instance verdict.Instance, u unmatched) bool { // the other set may have yet to give it
+		other := h.judges[1]
+		if u.isOld {
+			other = h.judges[0]
+		}
+		return other.rules.Rule(instance.Rule) != nil && (h.exposure.last > h.exposure.through || other.monitor.Summary().Open)
+	})
+	h.differ.flush(h.report, true)
+	h.folder.attic.close()
+	h.folder.attic = attic{}
+	return h.undecided || h.isOpen(), h.folder.cancelled()
+}
+
+func (h *History) isOpen() bool {
+	return slices.ContainsFunc(h.judges, func(j *judge) bool { return j.rules != nil && j.monitor.Summary().Open })
+}
+
+func (h *History) foldFirst(count int) error {
+	h.lookAhead()
+	for i := range count {
+		now := h.arrivals[i]
+		h.expire(min(now, h.exposure.through)-timeoutLag, h.heard[i])
+		if err := h.take(&h.window[i], now); err != nil {
+			return err
+		}
+		if len(h.differ) > 0 && !h.isOpen() {
+			h.differ.flush(h.report, false)
+		}
+	}
+	h.window, h.arrivals = slices.Delete(h.window, 0, count), slices.Delete(h.arrivals, 0, count)
+	return nil
+}
+
+// lookAhead works out all that depends on the later events in the window.
+func (h *History) lookAhead() {
+	from, resumes := 0, false
+	for i := range h.window {
+		// A generation is sent once the earlier ones are stored, so only the nodes' clocks can have put it before them.
+		if resumes = resumes || h.window[i].Resumes; i+1 == len(h.window) || h.arrivals[i+1]-h.arrivals[i] > clockSlack {
+			if resumes {
+				sortGenerations(h.window[from : i+1])
+			}
+			from, resumes = i+1, false
+		}
+	}
+	// A sender is not heard while it still holds an event.
+	h.heard = slices.Grow(h.heard[:0], len(h.window))[:len(h.window)]
+	heard := monitor.Forever
+	for i := range slices.Backward(h.window) {
+		heard = min(heard, cmp.Or(h.window[i].Emitted, monitor.Forever))
+		h.heard[i] = heard
+	}
+	if entity := cmp.Or(h.judges[0].rules, h.judges[len(h.judges)-1].rules); !h.begun {
+		h.begun = true
+		h.exposure.begin(entity, h.window, h.arrivals[0], max(entity.RetainIdle, h.Timeouts.RetainIdle))
+	}
+}
+
+func (h *History) take(e *event.Event, now time.Duration) error {
+	if e.Type == UnsettledType {
+		h.unsettledUntil = now + e.Age
+		return nil
+	}
+	crossed := h.exposure.admit(e, now)
+	e.Emitted = min(e.Emitted, now)
+	for _, j := range h.judges {
+		if j.rules == nil {
+			continue
+		}
+		h.noteEarly(j, e, now)
+		m := &j.monitor
+		if m.SetTime(now); crossed {
+			m.Mark(verdict.Dropped, "the archive has a gap among the key's events, and may have missed some")
+			h.give(j, now)
+		}
+		if h.folder.inHand = &j.slot; e.Type == SuspectedType {
+			m.Mark(verdict.Dropped, monitor.SuspectedMessage)
+		} else if m.Fold(e, now, h.Timeouts.Pending) == monitor.Abandoned {
+			return cmp.Or(h.folder.cancelled(), h.folder.failure, errors.New("a monitor lacks a part of its state"))
+		}
+		if m.HasCut() {
+			if err := h.folder.saveRows(&j.slot, m); err != nil {
+				return err
+			}
+		}
+		h.give(j, now)
+	}
+	return nil
+}
+
+func (h *History) noteEarly(j *judge, e *event.Event, now time.Duration) {
+	ahead := clockOf(h.Since) - now
+	if ahead <= 0 || j.rules.Type(e.Type) == nil {
+		return
+	}
+	wait := h.Timeouts.Pending + max(j.rules.Settle, rules.DefaultSettle) + time.Minute
+	if slices.ContainsFunc(j.rules.Type(e.Type).Roles, func(r *rules.Role) bool {
+		return r.Use == rules.AsTrigger && ahead <= wait+h.Timeouts.Pending+r.Rule.Within
+	}) {
+		j.early[event.ID{Source: strings.Clone(e.Source), Seq: e.Seq}] = true
+	}
+}
+
+// expire fires each deadline up to a time. All that was emitted before heard has arrived.
+func (h *History) expire(until, heard time.Duration) {
+	for _, j := range h.judges {
+		for last := time.Duration(0); j.rules != nil; {
+			m := &j.monitor
+			m.TakeLate()
+			due := m.Summary().Deadline
+			if due == 0 || due > until || due == last {
+				break
+			}
+			hearing := cluster.Heard{Through: heard - 1}
+			if h.exposure.hasGap(h.exposure.born, due) || due <= h.unsettledUntil && h.settlesAsCluster(j.rules) {
+				hearing.Lost = []cluster.Span{{To: monitor.Forever}}
+			}
+			h.folder.inHand, last = &j.slot, due
+			m.Hear(hearing)
+			m.Expire(due)
+			h.give(j, max(due, h.exposure.last))
+		}
+	}
+}
+
+// settlesAsCluster is false if the rules try out another "settle".
+func (h *History) settlesAsCluster(entity *rules.Entity) bool {
+	theirs := h.InForce.Entity(entity.Name)
+	return theirs == nil || theirs.Settle == entity.Settle
+}
+
+func (h *History) give(j *judge, now time.Duration) {
+	verdicts := j.monitor.Verdicts()
+	for i := range verdicts {
+		v := &verdicts[i]
+		if now < clockOf(h.Since) || j.early[v.Trigger] {
+			continue
+		}
+		v.UnixMilli = epoch.Add(now).UnixMilli()
+		switch h.exposure.weigh(v, j.rules, now); {
+		case now > h.exposure.through && v.Outcome == verdict.Inconclusive: // what it lacks may be yet to come
+			h.undecided = h.undecided || v.Trigger.Seq > 0
+		case h.Against == nil:
+			h.report(v, nil)
+		case now <= h.exposure.through: // after that, only one of the two may have been decided
+			h.differ.add(v, j.isOld, h.report)
+		}
+	}
+}

@@ -1,0 +1,309 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/durable"
+)
+
+const (
+	// pagesAtOnce bounds the memory for events on their way.
+	pagesAtOnce = 32
+	// lastRounds is how many it may take to get all that came before the archiver was told to stop.
+	lastRounds = 4
+	// answerRounds is how many an event waits for the answer to its references, after the pending timeout.
+	answerRounds = 5
+)
+
+// Config says what is archived where.
+type Config struct {
+	Cluster *apiclient.Client
+	Dir     string
+	Entity  string // or "" for all
+	Part    cluster.Part
+	Log     *slog.Logger
+	// Metrics, if set, gets the archiver's.
+	Metrics prometheus.Registerer
+
+	every, patience time.Duration
+}
+
+// resume is what the archiver needs to go on from a commit.
+type resume struct {
+	Cluster    uint64                   `json:"cluster,string"`
+	RosterAt   time.Time                `json:"roster_at,omitzero"`
+	LastNode   cluster.NodeID           `json:"last_node"`
+	Nodes      map[cluster.NodeID]*node `json:"nodes"`
+	Held       []half                   `json:"held,omitempty"`
+	Verdicts   string                   `json:"verdicts"`
+	VerdictsAt time.Time                `json:"verdicts_at,omitzero"`
+	Rules      uint64                   `json:"rules"`
+	Seen       seenPlace                `json:"seen"`
+}
+
+type meters struct {
+	lines, gaps *prometheus.CounterVec
+	through     prometheus.Gauge
+}
+
+// archiver is one run between two failures of the disk. Only its own goroutine touches the files and the cursors:
+// the others call the cluster, and post what is to be done with the answers.
+type archiver struct {
+	*writer
+	config          *Config
+	cluster         *apiclient.Client
+	every, patience time.Duration
+	meters          meters
+
+	ctx     context.Context
+	posts   chan func() error
+	turns   chan struct{}
+	calls   sync.WaitGroup
+	warning rate.Sometimes
+
+	halves                  halves
+	inForce                 []byte // as a line, once it is known
+	asksRoster, asksChanges bool
+	storedCursor            atomic.Pointer[string]
+	line                    []byte
+}
+
+// Run archives until ctx ends, or the cluster refuses for good. It may be killed at any time, and waits for a disk that is full.
+func Run(ctx context.Context, c Config) error {
+	c.every, c.patience = cmp.Or(c.every, time.Second), cmp.Or(c.patience, patience)
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	lock, err := durable.TakeLock(filepath.Join(c.Dir, ".lock."+partName(c.Part)))
+	if errors.Is(err, durable.ErrLocked) {
+		return fmt.Errorf("another archiver is writing part %s of %s", c.Part, c.Dir)
+	} else if err != nil {
+		return err
+	}
+	defer lock.Release()
+	factory := promauto.With(c.Metrics)
+	m := meters{
+		lines:   factory.NewCounterVec(prometheus.CounterOpts{Name: "rove_archive_lines_total", Help: "Lines that were committed to the archive."}, []string{"file"}),
+		gaps:    factory.NewCounterVec(prometheus.CounterOpts{Name: "rove_archive_gaps_total", Help: "Times at which the archive may have missed something."}, []string{"dropped"}),
+		through: factory.NewGauge(prometheus.GaugeOpts{Name: "rove_archive_through_seconds", Help: "The Unix time up to which the archive accounts for all events."}),
+	}
+	m.gaps.WithLabelValues(string(events))
+	m.gaps.WithLabelValues(string(verdicts))
+	for {
+		err := c.runOnce(ctx, m)
+		if !errors.As(err, &diskError{}) || ctx.Err() != nil {
+			return err
+		}
+		c.Log.Error("can't write the archive, and will go on from its last commit", "error", err)
+		sleep(ctx, 2*c.every)
+	}
+}
+
+func (c *Config) runOnce(stop context.Context, m meters) error {
+	w, err := openWriter(c.Dir, c.Part, c.Entity, time.Now())
+	if err != nil {
+		return err
+	}
+	defer w.closeFiles()
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	a := &archiver{
+		writer: w, config: c, cluster: c.Cluster, every: c.every, patience: c.patience, meters: m, ctx: ctx,
+		posts: make(chan func() error), turns: make(chan struct{}, pagesAtOnce), warning: rate.Sometimes{Interval: time.Minute},
+		halves: halves{waiting: map[string]half{}},
+	}
+	defer a.calls.Wait()
+	defer cancel()
+	if a.Resume.Nodes == nil {
+		a.Resume.Nodes = map[cluster.NodeID]*node{}
+	}
+	for _, h := range a.Resume.Held {
+		a.halves.join(h.arrival(), h.Event)
+	}
+	c.Log.Info("archiving", "dir", c.Dir, "part", c.Part.String(), "resuming", a.Family != 0)
+	query := apiclient.Query{After: a.Resume.Verdicts, Part: c.Part}
+	a.storedCursor.Store(&query.After)
+	a.calls.Go(func() { a.followVerdicts(query) })
+	return a.loop(stop.Done())
+}
+
+func (a *archiver) loop(stop <-chan struct{}) (err error) {
+	tick := time.NewTicker(a.every)
+	defer tick.Stop()
+	var stoppedAt time.Time
+	for a.askRoster(); err == nil; {
+		select {
+		case do := <-a.posts:
+			err = do()
+		case <-stop:
+			stop, stoppedAt = nil, time.Now()
+			tick.Reset(a.every / 4)
+			a.askRoster()
+		case now := <-tick.C:
+			err = a.round()
+			caughtUp := !earlier(a.Through, a.Resume.VerdictsAt).Before(stoppedAt)
+			if stop == nil && (caughtUp || now.Sub(stoppedAt) > lastRounds*a.every) {
+				return err
+			}
+			a.askRoster()
+		}
+	}
+	return err
+}
+
+// round commits all that has come.
+func (a *archiver) round() error {
+	read := a.Resume.RosterAt
+	for _, n := range a.Resume.Nodes {
+		read = earlier(read, n.Through)
+	}
+	for _, e := range a.halves.release(read.Add(-a.Timeouts.Pending - answerRounds*a.every)) {
+		if err := a.writeEvent(e); err != nil {
+			return err
+		}
+	}
+	a.Resume.Held, read = a.halves.list(read)
+	a.Through = later(a.Through, read).UTC()
+	if a.inForce != nil && a.Files[inForce] == nil && a.open[inForce] == nil {
+		if err := a.write(inForce, a.inForce); err != nil {
+			return err
+		}
+	}
+	written := map[stream]int64{}
+	for s, file := range a.open {
+		written[s] = file.lines
+	}
+	if err := a.commit(time.Now()); err != nil {
+		return err
+	}
+	for s, lines := range written {
+		a.meters.lines.WithLabelValues(string(s)).Add(float64(lines))
+	}
+	a.meters.through.Set(float64(max(a.Through.UnixMilli(), 0)) / 1000)
+	a.storedCursor.Store(new(a.Resume.Verdicts))
+	return nil
+}
+
+func (a *archiver) askRoster() {
+	if a.asksRoster {
+		return
+	}
+	a.asksRoster = true
+	a.spawn(func() func() error {
+		at := time.Now().UTC()
+		roster, err := a.cluster.Roster(a.ctx)
+		return func() error {
+			if a.asksRoster = false; err != nil {
+				return a.failed("cluster not reached", err)
+			}
+			if err := a.takeRoster(&roster, at); err != nil {
+				return err
+			}
+			if roster.Rules > a.Resume.Rules || roster.Rules > 0 && a.inForce == nil {
+				a.askChanges()
+			}
+			return nil
+		}
+	})
+}
+
+func (a *archiver) askChanges() {
+	if a.asksChanges {
+		return
+	}
+	a.asksChanges = true
+	after := a.Resume.Rules
+	a.spawn(func() func() error {
+		log, err := a.cluster.RulesLog(a.ctx, after)
+		return func() error {
+			if a.asksChanges = false; err != nil {
+				return a.failed("rules not read", err)
+			}
+			return a.takeChanges(&log)
+		}
+	})
+}
+
+// takeChanges leaves the changes to the first part, so that an archive has each once.
+func (a *archiver) takeChanges(log *schema.RulesLog) error {
+	for _, change := range log.Changes {
+		if a.Resume.Rules = change.Version; a.Part.Index == 0 {
+			if err := a.write(changes, lineOf(change)); err != nil {
+				return err
+			}
+		}
+	}
+	if a.inForce = lineOf(log.InForce); len(log.Changes) == 0 {
+		return nil
+	}
+	if a.Resume.Rules < log.InForce.Version {
+		a.askChanges()
+		return nil
+	}
+	return a.write(inForce, a.inForce)
+}
+
+func lineOf(value any) []byte {
+	var line bytes.Buffer
+	encoder := json.NewEncoder(&line)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(value) // it has just been decoded
+	return line.Bytes()
+}
+
+// spawn runs a call, and posts the function that it returns.
+func (a *archiver) spawn(call func() func() error) { a.calls.Go(func() { a.post(call()) }) }
+
+func (a *archiver) post(do func() error) {
+	select {
+	case a.posts <- do:
+	case <-a.ctx.Done():
+	}
+}
+
+// failed returns a call's error only if no later call can do better.
+func (a *archiver) failed(what string, err error) error {
+	if !apiclient.Temporary(err) {
+		return fmt.Errorf("%s: %w", what, err)
+	}
+	a.warning.Do(func() { a.config.Log.Warn(what, "error", err) })
+	return nil
+}
+
+// lose records a gap.
+func (a *archiver) lose(dropped stream, from, to time.Time, cause string) {
+	gap := Gap{dropped, from.UTC(), later(from, to).UTC(), cause}
+	if !a.addGap(gap) {
+		return
+	}
+	if from.IsZero() {
+		a.config.Log.Info("the archive begins later than the cluster", "gap", gap.String())
+		return
+	}
+	a.meters.gaps.WithLabelValues(string(dropped)).Inc()
+	a.config.Log.Error("the archive has a gap, which counts as dropped", "gap", gap.String())
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

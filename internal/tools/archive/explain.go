@@ -1,0 +1,37 @@
+package archive
+
+import (
+	"context"
+	"strings"
+
+	"rove.example/rove/internal/engine/check"
+	"rove.example/rove/internal/engine/explain"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// Explain is Run for one key, and returns all that is known of it. It needs no Reporter.
+func (b *Backtest) Explain(ctx context.Context, a *Archive, entity, key string) (*explain.Input, error) {
+	b.only = string(cluster.AppendKey(nil, entity, key))
+	b.Reporter = func() func(_, _ *verdict.Verdict) { return func(_, _ *verdict.Verdict) {} }
+	var history *check.History
+	var arrivals []explain.Arrival
+	var given []verdict.Verdict
+	err := b.run(ctx, a, func(ctx context.Context) *keyJudge { // one key is in one pile, which has one judge
+		history = check.NewHistory(ctx, b.Backtest, func(v, _ *verdict.Verdict) { given = append(given, v.Clone()) })
+		return &keyJudge{Backtest: b, history: history, visit: func(a *arrival) {
+			if a.Source != "" {
+				arrivals = append(arrivals, explain.Arrival{Event: a.Event, Node: strings.Clone(a.node), At: a.at.UTC()})
+			}
+		}}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(arrivals) == 0 {
+		return nil, explain.ErrNoEvents
+	}
+	in := explain.InputOf(history.Monitor(), key, arrivals, given)
+	in.Missed = history.MetGap()
+	return in, nil
+}

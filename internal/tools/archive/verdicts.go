@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"bytes"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
+)
+
+// verdictRun is the verdicts between two cursors.
+type verdictRun struct {
+	lines []byte
+	ids   []identity
+	marks int64
+}
+
+func (r *verdictRun) add(v *verdict.Verdict, line []byte) {
+	id := v.BinaryID()
+	id[0] ^= byte(v.Outcome) // after a restore, an instance may be judged again
+	if r.lines, r.ids = append(append(r.lines, line...), '\n'), append(r.ids, id); isMark(v) {
+		r.marks++
+	}
+}
+
+// followVerdicts hands each run to the archiver, from a cursor on, until the archiver ends.
+func (a *archiver) followVerdicts(query apiclient.Query) {
+	query.Outcomes, query.Follow = verdict.AllOutcomes, true
+	query.Filter = request.Filter{Entity: a.config.Entity, Shadow: true}
+	query.Stored = func() string { return *a.storedCursor.Load() }
+	for a.ctx.Err() == nil {
+		var run verdictRun
+		query.OnCursor = func(cursor string) {
+			whole, at := run, time.Now()
+			query.After, query.PastLoss, run = cursor, false, verdictRun{}
+			a.post(func() error { return a.takeVerdicts(whole, cursor, at) })
+		}
+		err := a.readVerdicts(query, &run)
+		if !apiclient.RefusesCursor(err) {
+			a.post(func() error { return a.failed("verdicts not read", err) })
+			sleep(a.ctx, a.every)
+			continue
+		}
+		query.After, query.PastLoss = apiclient.CursorPastLoss(err), true
+		a.post(func() error {
+			a.lose(verdicts, a.Resume.VerdictsAt, time.Now(), "they expired unread, or the cluster was restored")
+			return nil
+		})
+	}
+}
+
+func (a *archiver) readVerdicts(query apiclient.Query, run *verdictRun) error {
+	stream, err := a.cluster.Verdicts(a.ctx, query)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		v, err := stream.Next()
+		if err != nil {
+			return err
+		}
+		run.add(v, stream.Line())
+	}
+}
+
+func (a *archiver) takeVerdicts(run verdictRun, cursor string, at time.Time) error {
+	for line := range bytes.Lines(run.lines) {
+		if a.seen.add(run.ids[0]) {
+			if err := a.write(verdicts, line); err != nil {
+				return err
+			}
+		}
+		run.ids = run.ids[1:]
+	}
+	a.Marks, a.Resume.Verdicts, a.Resume.VerdictsAt = a.Marks+run.marks, cursor, at.UTC()
+	return nil
+}

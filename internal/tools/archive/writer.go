@@ -1,0 +1,199 @@
+package archive
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/tools/durable"
+)
+
+const (
+	gzipLevel = 5
+	// A file is split after at least minSplitBytes, and a splitShare of its length so far.
+	minSplitBytes, splitShare = 64 << 10, 64
+)
+
+// writer appends to the newest hour. A commit ends a gzip member in each file, syncs them, and then replaces the summary,
+// which has the cursors too. So after a crash, the files and the cursors go back to the same commit.
+type writer struct {
+	*hour
+	dir  string
+	open map[stream]*appender
+	seen *seen
+}
+
+type appender struct {
+	file  *os.File
+	zip   *gzip.Writer
+	out   *bufio.Writer
+	lines int64 // since the last commit
+}
+
+// openWriter goes on with a part's last hour, or begins the first.
+func openWriter(dir string, part cluster.Part, entity string, now time.Time) (w *writer, err error) {
+	w = &writer{dir: dir, open: map[stream]*appender{}}
+	if w.hour, err = lastHour(dir, part); err != nil {
+		return nil, err
+	}
+	switch {
+	case w.hour == nil:
+		w.hour = &hour{Format: format, Part: cluster.Part{Index: part.Index, Of: part.Count()}, Entity: entity}
+		w.nextHour(now)
+	case w.Entity != entity:
+		return nil, fmt.Errorf("%s was begun with --entity %q: use another directory for %q", dir, w.Entity, entity)
+	default:
+		whole, err := w.cutBack()
+		if err != nil {
+			return nil, diskError{err}
+		}
+		if !whole { // a reader finds the damage by the counts of lines
+			w.nextHour(now)
+		}
+	}
+	if w.seen, err = openSeen(filepath.Join(dir, ".seen."+partName(part)), &w.Resume.Seen); err != nil {
+		return nil, diskError{err}
+	}
+	return w, w.commit(now) // so that no file is without its summary
+}
+
+// diskError is a failure to write, which may pass.
+type diskError struct{ error }
+
+func (e diskError) Unwrap() error { return e.error }
+
+func lastHour(dir string, part cluster.Part) (*hour, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range slices.Backward(files) {
+		switch match := fileName.FindStringSubmatch(file.Name()); {
+		case match == nil:
+		case !strings.HasSuffix(match[2], fmt.Sprintf("of%d", part.Count())):
+			return nil, fmt.Errorf("%s has the files of part %s: use another directory for part %s", dir, strings.Replace(match[2], "of", "/", 1), part)
+		case match[2] == partName(part) && match[3] == "json":
+			return readHour(filepath.Join(dir, match[1]))
+		}
+	}
+	return nil, nil
+}
+
+// cutBack removes what the last commit does not count, and reports whether all that it counts is there.
+func (w *writer) cutBack() (whole bool, err error) {
+	whole = true
+	for _, s := range []stream{events, verdicts, changes, inForce} {
+		_, err := os.Stat(w.path(s))
+		switch x := w.Files[s]; {
+		case errors.Is(err, fs.ErrNotExist):
+			whole, err = whole && x == nil, nil
+		case err != nil:
+		case x == nil:
+			err = os.Remove(w.path(s))
+		case !x.fits(w.path(s)):
+			whole = false
+		default:
+			err = os.Truncate(w.path(s), x.Bytes)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return whole, nil
+}
+
+func (w *writer) nextHour(now time.Time) {
+	w.closeFiles()
+	w.Previous, w.Start = w.Start, later(now.UTC().Truncate(time.Second), w.Start.Add(time.Second))
+	w.stem = filepath.Join(w.dir, w.Start.Format(stemLayout)+"."+partName(w.Part))
+	w.Earliest, w.Latest, w.Gaps, w.Files, w.Marks = time.Time{}, time.Time{}, []Gap{}, map[stream]*extent{}, 0
+}
+
+// write appends one line.
+func (w *writer) write(s stream, line []byte) error {
+	a := w.open[s]
+	if a == nil {
+		file, err := os.OpenFile(w.path(s), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return diskError{err}
+		}
+		zip, _ := gzip.NewWriterLevel(file, gzipLevel) // which is a valid level
+		a = &appender{file: file, zip: zip, out: bufio.NewWriterSize(zip, 64<<10)}
+		w.open[s] = a
+	}
+	a.lines++
+	if _, err := a.out.Write(line); err != nil {
+		return diskError{err}
+	}
+	return nil
+}
+
+// commit makes all that was written part of the archive, and begins the next hour if it is time.
+func (w *writer) commit(now time.Time) error {
+	err := w.seen.sync()
+	for s, a := range w.open {
+		if err == nil && a.lines > 0 {
+			err = w.endMember(s, a)
+		}
+	}
+	if err == nil {
+		err = w.save()
+	}
+	if err == nil && now.Truncate(time.Hour).After(w.Start) {
+		w.nextHour(now)
+		err = w.save()
+	}
+	if err != nil {
+		return diskError{err}
+	}
+	w.seen.tidy()
+	return nil
+}
+
+func (w *writer) endMember(s stream, a *appender) error {
+	err := errors.Join(a.out.Flush(), a.zip.Close(), a.file.Sync())
+	size, seekErr := a.file.Seek(0, io.SeekEnd)
+	if w.Files[s] == nil {
+		w.Files[s] = &extent{}
+	}
+	x, last := w.Files[s], int64(0)
+	if len(x.Splits) > 0 {
+		last = x.Splits[len(x.Splits)-1]
+	}
+	if x.Bytes-last >= max(minSplitBytes, size/splitShare) {
+		x.Splits = append(x.Splits, x.Bytes)
+	}
+	trailer, readErr := trailerOf(a.file, size)
+	x.Lines, x.Bytes, x.Trailer, a.lines = x.Lines+a.lines, size, trailer, 0
+	a.zip.Reset(a.file)
+	return errors.Join(err, seekErr, readErr)
+}
+
+func (w *writer) save() error {
+	text, err := json.Marshal(w.hour)
+	if err == nil {
+		err = durable.Replace(w.stem+".json", append(text, '\n'))
+	}
+	if err == nil {
+		err = durable.SyncDir(w.dir)
+	}
+	return err
+}
+
+func (w *writer) closeFiles() {
+	for _, a := range w.open {
+		a.file.Close()
+	}
+	clear(w.open)
+}
