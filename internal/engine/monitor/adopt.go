@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -41,7 +44,7 @@ const (
 // Adopt sees to it that from now on only the rules of next judge. That is nil if the entity has none.
 // No event has been folded since lastFold.
 func (m *Monitor) Adopt(next *rules.Entity, lastFold time.Duration) Adoption {
-	if m.search.stopped() || !m.findNames() {
+	if m.work.Stopped() || !m.findNames() {
 		return Interrupted
 	}
 	readable := next != nil && (len(next.Types) > 0 || len(m.history.facts) == 0)
@@ -58,24 +61,24 @@ func (m *Monitor) Adopt(next *rules.Entity, lastFold time.Duration) Adoption {
 		a.strand()
 		result = Stranded
 	}
-	if m.search.abandoned || m.Lacks() {
+	if m.work.Abandoned() || m.Lacks() {
 		return Interrupted
 	}
 	return result
 }
 
 func (m *Monitor) legacy() rules.Legacy {
-	var held set
+	var held bitset.Set
 	for _, f := range m.history.facts {
-		held.add(int(f.typ))
+		held.Add(int(f.typ))
 	}
 	for i := range m.waiting.present() {
 		if typ, _ := m.readWaiter(i); typ != nil {
-			held.add(typ.Index)
+			held.Add(typ.Index)
 		}
 	}
 	return rules.Legacy{
-		Withdrawn: m.isWithdrawn, Late: m.isLate, Holds: func(t *rules.Type) bool { return held.has(t.Index) },
+		Withdrawn: m.isWithdrawn, Late: m.isLate, Holds: func(t *rules.Type) bool { return held.Has(t.Index) },
 		Unaware: m.isUnaware, MissesTriggers: m.mayMissTriggers,
 		Thinned: m.cut.steps > 1, Abridged: m.flags&abridged != 0, Adopted: m.flags&adopted != 0, Untracked: m.format == untrackedFormat,
 	}
@@ -87,22 +90,22 @@ type adoption struct {
 	lastFold       time.Duration
 	descents       []rules.Descent // by old type
 	waiterDescents map[*rules.Type]rules.Descent
-	unaware        set // of the new rules
-	missesTriggers set // likewise
+	unaware        bitset.Set // of the new rules
+	missesTriggers bitset.Set // likewise
 	closedTriggers []closedTrigger
-	skipsClosed    set // the new rules that may owe a closed waiter a verdict, and give none
+	skipsClosed    bitset.Set // the new rules that may owe a closed waiter a verdict, and give none
 }
 
 func (a *adoption) rewrite() {
 	bodies := make([]body, len(a.history.facts))
 	for f := range bodies {
-		if bodies[f] = a.fact(f); a.search.stopped() {
+		if bodies[f] = a.fact(f); a.work.Stopped() {
 			return
 		}
 	}
 	waiters := make([][]byte, len(a.waiting.waiters))
 	for i := range a.waiting.present() {
-		if waiters[i] = a.waiter(i); a.search.stopped() {
+		if waiters[i] = a.waiter(i); a.work.Stopped() {
 			return
 		}
 	}
@@ -110,7 +113,7 @@ func (a *adoption) rewrite() {
 	a.findStarts()
 	a.findEnd()
 	for f, b := range bodies {
-		s := &a.history.steps[a.history.facts[f].step]
+		s := &a.history.steps[a.history.StepOf(f)]
 		s.tag, s.body = s.tag&^factBits|b.tag, a.stash(a.log[s.body.start:a.factStart(f)], b.bytes)
 	}
 	a.moveLostDeadlines()
@@ -126,9 +129,6 @@ func (a *adoption) rewrite() {
 	a.rules = a.New
 	a.flags = a.flags&^(stranded|pared) | adopted
 	a.compact()
-	if a.pieces.cache != nil {
-		a.Use(a.pieces.cache)
-	}
 	a.dropSparePieces()
 	for _, t := range a.closedTriggers {
 		a.out.say(CameLate)
@@ -138,10 +138,10 @@ func (a *adoption) rewrite() {
 
 // strand withdraws the rules that do not go on just as they are, and marks the key if it then lacks a live one.
 func (a *adoption) strand() {
-	var had set
+	var had bitset.Set
 	for _, rule := range a.Old.Rules {
 		if heir := a.Heirs[rule.Index]; heir != nil && heir.Identity() == rule.Identity() && a.keepsStarts() {
-			had.add(heir.Index)
+			had.Add(heir.Index)
 		} else {
 			a.noteWithdrawn(rule.Index)
 		}
@@ -149,7 +149,7 @@ func (a *adoption) strand() {
 	a.EndWithdrawn()
 	lacks := false
 	for _, rule := range a.New.Rules {
-		if !had.has(rule.Index) && a.isLive(rule) {
+		if !had.Has(rule.Index) && a.isLive(rule) {
 			lacks = true
 			a.markForNew(rule, " can't judge this key, whose state is too large to take other rules")
 		}
@@ -171,7 +171,7 @@ func (a *adoption) markForNewRules() {
 		}
 	}
 	for _, rule := range a.New.Rules {
-		if a.Standing[rule.Index]&rules.LostTriggers != 0 || a.skipsClosed.has(rule.Index) {
+		if a.Standing[rule.Index]&rules.LostTriggers != 0 || a.skipsClosed.Has(rule.Index) {
 			a.markForNew(rule, ": "+CameLate)
 		}
 	}
@@ -206,8 +206,8 @@ func (a *adoption) plan() bool {
 // rewrittenBytes is how much of an event's pieces, which may be none, must be written anew.
 func (a *adoption) rewrittenBytes(d rules.Descent, values, results int) (size int) {
 	for i, number := range [...]int{values, results} {
-		if number != none && (i > 0 || !a.KeepsValues(d)) {
-			size += a.pieces.list[a.pieces.find(number)].size
+		if p, found := a.pieces.Find(number); found && (i > 0 || !a.KeepsValues(d)) {
+			size += p.Size
 		}
 	}
 	return size
@@ -220,15 +220,15 @@ func (a *adoption) fact(f int) body {
 	for i, from := range d.Roles {
 		switch role := d.Type.Roles[i]; {
 		case !role.Kept():
-			marks[i] = byte(sureMark)
+			marks[i] = byte(search.SureMark)
 		case from == rules.None:
 		case a.Continues(role.Rule):
 			marks[i] = byte(a.markOf(f, from))
 		default:
-			guard := a.markOf(f, from).truth(guardLayer)
-			marks[i] = byte(newMark(guard, guard, guard))
+			guard := a.markOf(f, from).Truth(search.Guard)
+			marks[i] = byte(search.NewMark(guard, guard, guard))
 		}
-		if mark(marks[i]) != sureMark {
+		if search.Mark(marks[i]) != search.SureMark {
 			tag = markedFact
 		}
 	}
@@ -236,7 +236,7 @@ func (a *adoption) fact(f int) body {
 	if tag == markedFact {
 		b = append(b, a.setResultsApart(marks, false)...)
 	}
-	a.search.visits += int64(recordWork + len(marks))
+	a.work.Visit(effort.Record + len(marks))
 	return body{tag, a.appendValues(b, a.history.facts[f].values, old, d)}
 }
 
@@ -277,7 +277,7 @@ func (a *adoption) renumberRules() {
 		}
 	}
 	for _, rule := range a.Old.Rules {
-		heir, decided := a.Heirs[rule.Index], a.instances.decided.has(rule.Index)
+		heir, decided := a.Heirs[rule.Index], a.instances.decided.Has(rule.Index)
 		if heir != nil && rule.Index < len(a.ruleFlags) {
 			ruleFlags[heir.Index] = a.ruleFlags[rule.Index]
 		}
@@ -300,7 +300,7 @@ func (a *adoption) renumberRules() {
 		if wasTried || !rule.Unordered && !a.Continues(rule) {
 			ruleFlags[rule.Index] |= tried
 		} else {
-			a.instances.decided.add(rule.Index)
+			a.instances.decided.Add(rule.Index)
 		}
 		return true
 	})
@@ -315,7 +315,7 @@ func (m *Monitor) markAfterTrial(rule *rules.Rule, found string) {
 }
 
 func (a *adoption) renumberCut() {
-	terms, standIns, losses := map[int]int{}, map[member]standIn{}, make([][]loss, 2*len(a.New.Rules))
+	terms, standIns, losses := map[int]int{}, map[member]search.StandIn{}, make([][]loss, 2*len(a.New.Rules))
 	doubted := make([]doubts, len(a.New.Rules))
 	for i, heir := range a.Heirs {
 		if heir == nil {

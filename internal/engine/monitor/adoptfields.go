@@ -3,6 +3,7 @@ package monitor
 import (
 	"slices"
 
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
 )
 
@@ -38,19 +39,19 @@ func (a *adoption) findStarts() {
 	for i := range h.sources {
 		h.sources[i].unstartedTo = h.sources[i].ready
 	}
-	var steps, facts set
+	var steps, facts bitset.Set
 	for i := 1; i < len(h.steps); i++ {
-		s, l := &h.steps[i], h.linksOf(int32(i))
-		follows := slices.ContainsFunc(l.steps, func(parent int32) bool { return steps.has(int(parent)) })
-		for block, word := range l.spelled {
-			follows = follows || word&facts.word(block) != 0
+		s, l := &h.steps[i], h.LinksOf(int32(i))
+		follows := slices.ContainsFunc(l.Steps, func(parent int32) bool { return steps.Has(int(parent)) })
+		for block, word := range l.Spelled {
+			follows = follows || word&facts.Word(block) != 0
 		}
-		if s.fact != none && a.isOneOf(a.New.Starts, int(s.fact)) {
-			facts.add(int(s.fact))
+		if f := h.FactAt(int32(i)); f != none && a.isOneOf(a.New.Starts, f) {
+			facts.Add(f)
 		} else if !follows {
 			continue
 		}
-		steps.add(i)
+		steps.Add(i)
 		if a.flags |= started; !s.detached {
 			from := &h.sources[s.source]
 			from.unstartedTo = min(from.unstartedTo, s.seq-1)

@@ -51,7 +51,7 @@ func (a *adoption) renumberInstances() {
 	for _, g := range old.groups {
 		var heirs []int32
 		for i := g.first; i < g.end(); i++ {
-			if !old.settled.has(i) {
+			if !old.settled.Has(i) {
 				heirs = append(heirs, int32(a.Heirs[g.rules[i-g.first]].Index))
 			}
 		}

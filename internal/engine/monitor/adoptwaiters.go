@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 )
@@ -51,13 +52,13 @@ func (a *adoption) planWaiters() (size, growth int) {
 func (a *adoption) planType(old *rules.Type) rules.Descent {
 	d, unseen := a.DescentOfWaiter(old)
 	for _, rule := range unseen.MissesTriggers {
-		if a.missesTriggers.add(rule.Index); a.waiting.closed > 0 {
-			a.skipsClosed.add(rule.Index)
+		if a.missesTriggers.Add(rule.Index); a.waiting.closed > 0 {
+			a.skipsClosed.Add(rule.Index)
 		}
 	}
 	for _, rule := range unseen.Unaware {
 		if mindsUnseen(rule) {
-			a.unaware.add(rule.Index)
+			a.unaware.Add(rule.Index)
 		}
 	}
 	a.waiterDescents[old] = d
@@ -85,7 +86,7 @@ func (a *adoption) waiter(i int) []byte {
 			a.noteTrigger(role.Rule)
 		}
 	}
-	a.search.visits += int64(recordWork + len(guards))
+	a.work.Visit(effort.Record + len(guards))
 	b := append(codec.Uint(nil, d.Type.Index+1), a.setResultsApart(appendResults(nil, guards), trigger)...)
 	return append(a.appendValues(b, values, old, d), rest.Rest()...)
 }
@@ -107,7 +108,7 @@ func (a *adoption) noteTrigger(rule *rules.Rule) {
 	case a.flags&adopted == 0 && a.Old.Rule(rule.Name) == nil && len(a.closedTriggers) < maxClosedTriggers:
 		a.closedTriggers = append(a.closedTriggers, closedTrigger{rule, event.ID{Source: strings.Clone(c.id.Source), Seq: c.id.Seq}})
 	default:
-		a.skipsClosed.add(rule.Index)
+		a.skipsClosed.Add(rule.Index)
 	}
 }
 
@@ -128,13 +129,13 @@ func (a *adoption) renumberWaiters(records [][]byte) {
 			a.ruleFlags[i] &^= unaware | untriggered
 		}
 	}
-	for i := range a.unaware.members() {
+	for i := range a.unaware.Members() {
 		a.ruleFlags[i] |= unaware
 	}
-	for i := range a.missesTriggers.members() {
+	for i := range a.missesTriggers.Members() {
 		a.ruleFlags[i] |= untriggered
 	}
-	anyUnaware := a.unaware.count()+a.missesTriggers.count() > 0
+	anyUnaware := a.unaware.Count()+a.missesTriggers.Count() > 0
 	for i, w := range a.waiting.present() {
 		w.body, w.older = a.stash(records[i]), w.older || anyUnaware
 	}

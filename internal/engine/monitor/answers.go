@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 )
 
 // One event can answer more instances than a portion has room for. The rest stay open until Expire gives their verdicts.
@@ -37,7 +38,7 @@ type answerQueue struct {
 func (s *instances) nextAnswer() *answers {
 	for q := &s.answers; q.done < len(q.list); q.done++ {
 		for a, more := &q.list[q.done], true; more; more = a.advance() {
-			if !s.settled.has(a.next) {
+			if !s.settled.Has(a.next) {
 				return a
 			}
 		}
@@ -74,15 +75,15 @@ func (m *Monitor) compactAnswers() {
 	if len(left) == 0 {
 		return
 	}
-	settledBefore := make([]int, blocksFor(s.size)+1)
-	for block := range blocksFor(s.size) {
-		settledBefore[block+1] = settledBefore[block] + bits.OnesCount64(s.settled.word(block))
+	settledBefore := make([]int, bitset.BlocksFor(s.size)+1)
+	for block := range bitset.BlocksFor(s.size) {
+		settledBefore[block+1] = settledBefore[block] + bits.OnesCount64(s.settled.Word(block))
 	}
 	var open []int
 	for k, a := range left {
 		for more := true; more; more = a.advance() {
-			if i, block := a.next, a.next/blockSize; !s.settled.has(i) {
-				open = append(open, i-settledBefore[block]-bits.OnesCount64(s.settled.word(block)&bitsBelow(block, i)))
+			if i, block := a.next, a.next/bitset.BlockSize; !s.settled.Has(i) {
+				open = append(open, i-settledBefore[block]-bits.OnesCount64(s.settled.Word(block)&bitset.BitsBelow(block, i)))
 			}
 		}
 		// One event may answer the instances of many rules with the same words.
@@ -99,13 +100,13 @@ func (m *Monitor) decodeAnswers(r *codec.Reader) {
 		r.Fail()
 		return
 	}
-	s.answered.add(a.next)
+	s.answered.Add(a.next)
 	rest, i := r.Rest(), a.next
 	for range count - 1 {
 		i += r.Below(s.size - i)
-		s.answered.add(i)
+		s.answered.Add(i)
 	}
-	if r.Err() != nil || slices.ContainsFunc(s.doubts, s.answered.has) {
+	if r.Err() != nil || slices.ContainsFunc(s.doubts, s.answered.Has) {
 		r.Fail()
 		return
 	}
@@ -123,6 +124,6 @@ func (m *Monitor) decodeAnswered(r *codec.Reader) {
 	if s.groupOf(a.next).fact == none {
 		r.Fail()
 	}
-	s.answered.add(a.next)
+	s.answered.Add(a.next)
 	s.answers.list = append(s.answers.list, a)
 }

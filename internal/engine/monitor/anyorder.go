@@ -1,33 +1,37 @@
 package monitor
 
-import "rove.example/rove/internal/engine/rules"
+import (
+	"rove.example/rove/internal/engine/effort"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
+)
 
 // seekEarlierAnswer satisfies an instance that has just opened, if an event that was ready before its trigger answers it.
 // Later events answer it as they do for any expect rule. See journal/order-any.md.
 func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 	s, g, plan := &m.search, m.instances.groupOf(i), rule.Plans[0]
-	c, level := &s.spare, &plan.Levels[0]
+	c, level := &m.derived.spare, &plan.Levels[0]
 	m.allowSearch(rule)
-	s.start(plan, true)
-	m.pickFact(&s.trigger, rule.When, int(g.fact))
-	m.open(c, m.matching(level.Term, guardLayer, true), int(g.fact), none, nil)
-	if m.history.large() {
-		m.join(c, level.Checks, level.Term, 0, everyLevel)
+	s.Start(plan, true)
+	s.Pick(rules.Trigger, rule.When, int(g.fact))
+	c.Open(&m.history.Graph, m.search.Sure(level.Term), int(g.fact), none, nil)
+	if m.history.Large() {
+		m.search.Join(c, level.Checks, level.Term, 0, search.EveryLevel)
 	}
 	allowed := m.allowed(g, rule)
-	for f := m.next(c); f != none; f = m.next(c) {
-		if allowed != allTime && m.history.large() && m.stampsOf(level.Term).skips(c, f, allowed) {
+	for f := c.Next(); f != none; f = c.Next() {
+		if allowed != allTime && m.history.Large() && m.stampsOf(rule, level.Term).skips(c, f, allowed) {
 			continue
 		}
-		if s.evaluator.Work += candidateWork; s.exhausted() {
+		if s.Charge(effort.Candidate); s.Exhausted() {
 			m.giveUp(rule, i)
 			return
 		}
 		if m.missed(rule, i, f) {
 			continue
 		}
-		if m.pickFact(&s.picks[0], level.Term, f); m.failedCheck(0) == nil {
-			m.conclude(rule, func() { m.sayMatch(rule, plan) }, i)
+		if s.Pick(0, level.Term, f); m.search.FailedCheck(0) == nil {
+			m.conclude(rule, func() { m.sayMatch(rule) }, i)
 			return
 		}
 	}
@@ -42,10 +46,10 @@ type stamps struct {
 	seen int
 }
 
-func (m *Monitor) stampsOf(term *rules.Term) periods {
-	x := &m.search.notesOn(term, guardLayer, true).stamps
-	for ; x.seen < len(m.history.facts) && !m.search.stopped(); x.seen++ {
-		if m.search.visits++; m.matching(term, guardLayer, true).facts.has(x.seen) {
+func (m *Monitor) stampsOf(rule *rules.Rule, term *rules.Term) periods {
+	x := &m.notesOn(rule).stamps
+	for ; x.seen < len(m.history.facts) && !m.work.Stopped(); x.seen++ {
+		if m.work.Visit(1); m.search.Sure(term).Facts().Has(x.seen) {
 			x.add(x.seen, periodOf(m.stampOf(x.seen)))
 		}
 	}

@@ -81,7 +81,7 @@ func (m *Monitor) MayTurnLate(latest time.Duration) func(*event.Event) bool {
 	missed := m.missesADeadline(latest)
 	lastDue := sync.OnceValues(func() (last time.Duration, found bool) {
 		for i, g := range m.instances.openFrom(0) {
-			m.search.visits++
+			m.work.Visit(1)
 			if due := m.dueOf(m.rules.Rules[g.rules[i-g.first]], g); isLate(latest, due) && (!found || due > last) {
 				last, found = due, true
 			}

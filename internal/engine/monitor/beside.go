@@ -3,6 +3,8 @@ package monitor
 import (
 	"slices"
 
+	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -20,16 +22,16 @@ func (s settler) lookBeside() {
 	if s.findBeside(); len(c.beside) == 0 {
 		return
 	}
-	var seeking set
+	var seeking bitset.Set
 	for _, role := range c.roles() {
 		if rule := s.rules.Rules[role.Rule.Index]; role.Term.Sought && c.guards[role.Index] != rules.False && !s.isWithdrawn(rule) {
-			seeking.add(rule.Index)
+			seeking.Add(rule.Index)
 			s.markIfSettled(rule)
 			s.seekKnot(rule, role.Term)
 		}
 	}
 	for i, h := range d.open() {
-		if s.search.visits++; seeking.has(h.rule) && h.trigger.seq > 0 && h.content < spoiled && c.beside.has(h.fact) {
+		if s.work.Visit(1); seeking.Has(h.rule) && h.trigger.seq > 0 && h.content < spoiled && c.beside.Has(h.fact) {
 			s.sayStray(len(s.history.facts))
 			s.fill(d.released+i, spoiled, verdict.Inconclusive, verdict.Unordered)
 		}
@@ -39,20 +41,20 @@ func (s settler) lookBeside() {
 // findBeside lists the facts that are not known to lie in the current event's past.
 func (s settler) findBeside() {
 	c, facts := &s.current, len(s.history.facts)
-	if s.history.large() && s.history.followsAll(c.links, facts) {
+	if s.history.FollowsAll() {
 		return
 	}
-	c.beside = s.appendShadow(c.beside, facts, nil)[:blocksFor(facts)]
+	c.beside = s.history.AppendShadow(c.beside, facts, nil)[:bitset.BlocksFor(facts)]
 	for block, word := range c.beside {
-		c.beside[block] = bitsBelow(block, facts) &^ word
+		c.beside[block] = bitset.BitsBelow(block, facts) &^ word
 	}
-	c.beside = c.beside.trimmed()
+	c.beside = c.beside.Trimmed()
 }
 
 // markIfSettled marks the key if a rule's settled verdict did not allow for the current event, which the rule seeks.
 func (s settler) markIfSettled(rule *rules.Rule) {
 	c, x := &s.current, s.doubts.of(rule.Index)
-	if c.beside.meets(x.anchors) || x.flags&reliant != 0 && c.beside.meets(s.doubts.settled) {
+	if c.beside.Meets(x.anchors) || x.flags&reliant != 0 && c.beside.Meets(s.doubts.settled) {
 		s.markInDoubt(rule, "event ", name(c.id), " may lie in the past of an unsure event, but came only after that doubt had settled, so rule ",
 			clip(rule.Name), " has been judged without it")
 	}
@@ -70,7 +72,7 @@ func (s settler) seekKnot(rule *rules.Rule, term *rules.Term) {
 			s.knot(rule, term)
 		}
 	}
-	if d.raised == 0 && !c.beside.meets(d.settled) {
+	if d.raised == 0 && !c.beside.Meets(d.settled) {
 		return
 	}
 	for _, follower := range rule.Sought {
@@ -78,8 +80,8 @@ func (s settler) seekKnot(rule *rules.Rule, term *rules.Term) {
 			continue
 		}
 		found := s.lostBesideCurrent(rule)
-		for f := range s.matching(follower, guardLayer, false).facts.common(c.beside, 0) {
-			if s.search.visits++; anyUnsure || s.isOld(f) || s.history.isUnsure(s.history.placeOf(f)) {
+		for f := range s.search.Possible(follower).Facts().Common(c.beside, 0) {
+			if s.work.Visit(1); anyUnsure || s.isOld(f) || s.history.isUnsure(s.history.placeOf(f)) {
 				found = true
 				break
 			}
@@ -102,7 +104,7 @@ func (s settler) strayBeside(rule *rules.Rule) (f int, found bool) {
 		return none, false
 	}
 	for _, term := range rule.Sought {
-		for f := range s.matching(term, guardLayer, false).facts.common(s.current.beside, 0) {
+		for f := range s.search.Possible(term).Facts().Common(s.current.beside, 0) {
 			if s.doubts.raised != 0 || s.isStray(f) {
 				return f, true
 			}
@@ -116,14 +118,14 @@ func (s settler) isStray(f int) bool {
 	if s.isOld(f) {
 		return true
 	}
-	s.current.past = s.appendShadow(s.current.past[:0], f, nil)
+	s.current.past = s.history.AppendShadow(s.current.past[:0], f, nil)
 	for block, word := range s.doubts.settled {
-		if word&bitsBelow(block, f)&^s.current.past.word(block) != 0 {
+		if word&bitset.BitsBelow(block, f)&^s.current.past.Word(block) != 0 {
 			return true
 		}
 	}
-	for root := s.doubts.settled.nextFrom(f + 1); root != none; root = s.doubts.settled.nextFrom(root + 1) {
-		if s.search.visits += candidateWork; !s.happenedBefore(f, root) {
+	for root := s.doubts.settled.NextFrom(f + 1); root != none; root = s.doubts.settled.NextFrom(root + 1) {
+		if s.work.Visit(effort.Candidate); !s.history.Before(f, root) {
 			return true
 		}
 	}
@@ -132,7 +134,7 @@ func (s settler) isStray(f int) bool {
 
 // lostBesideCurrent reports whether a cut has taken facts that a rule seeks, and that may lie beside the current event.
 func (s settler) lostBesideCurrent(rule *rules.Rule) bool {
-	beside := func(l loss) bool { return l.kind != lostTriggers && s.current.beside.has(l.fact) }
+	beside := func(l loss) bool { return l.kind != lostTriggers && s.current.beside.Has(l.fact) }
 	return slices.ContainsFunc(s.lossesOf(rule), beside) || rule.Given != nil && slices.ContainsFunc(s.lossesOf(rule.Given), beside)
 }
 
@@ -161,24 +163,6 @@ func (s settler) sayStray(f int) {
 	s.blameDoubt()
 }
 
-// doubtedFacts has those below seen that are no sure match for a term which NeedsSure, though their marks say so.
-type doubtedFacts struct {
-	facts set
-	seen  int
-}
-
-// dropDoubted adds them to a set.
-func (s settler) dropDoubted(dropped *set, term *rules.Term) {
-	x := &s.search.notesOn(term, guardLayer, true).doubted
-	for ; x.seen < len(s.history.facts); x.seen++ {
-		if s.isDoubtedFact(term, x.seen) {
-			x.facts.add(x.seen)
-		}
-	}
-	*dropped = append(*dropped, make(set, max(0, len(x.facts)-len(*dropped)))...)
-	dropped.include(x.facts)
-}
-
 func (s settler) isDoubtedFact(term *rules.Term, f int) bool {
 	role := term.Role(s.typeOf(f))
 	return role != nil && (s.history.isUnsure(s.history.placeOf(f)) || s.doubtsAllFor(s.rules.Rules[role.Rule.Index]))
@@ -194,8 +178,8 @@ func (s settler) doubtsMatch(role *rules.Role) bool {
 	if s.doubts.flags == 0 {
 		return false
 	}
-	for i, level := range s.search.plan.Levels {
-		if level.Term.NeedsSure && (i == 0 && s.isUnsureFor(role.Rule) || i > 0 && s.isDoubtedFact(level.Term, s.search.picks[i].fact)) {
+	for i, level := range s.search.Plan().Levels {
+		if level.Term.NeedsSure && (i == 0 && s.isUnsureFor(role.Rule) || i > 0 && s.isDoubtedFact(level.Term, s.search.Picked(i))) {
 			return true
 		}
 	}
@@ -207,11 +191,10 @@ func (s settler) findSureMatch(role *rules.Role) bool {
 	if role.Term.NeedsSure && s.isUnsureFor(role.Rule) {
 		return false
 	}
-	picks := slices.Clone(s.search.picks)
-	s.current.wary = true
-	found := s.matchEndingHere(role.Term.Whole, role, rules.True) == rules.True && !s.search.exhausted() && !s.cutSpoilsMatch(role.Rule)
-	if s.current.wary = false; !found {
-		copy(s.search.picks, picks)
-	}
+	s.search.BeWary(true)
+	found := s.search.Replace(func() bool {
+		return s.search.EndingHere(role.Term.Whole, role.Term, rules.True) == rules.True && !s.work.Exhausted() && !s.cutSpoilsMatch(role.Rule)
+	})
+	s.search.BeWary(false)
 	return found
 }

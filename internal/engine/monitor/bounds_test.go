@@ -97,9 +97,9 @@ func wideClock(sources int) (clock []event.ID) {
 
 // workOf returns the work that f counts, which includes each edge that it reads.
 func workOf(m *Monitor, f func()) int64 {
-	before := m.search.effort()
+	before := m.work.Total()
 	f()
-	return m.search.effort() - before
+	return m.work.Total() - before
 }
 
 func TestAGapIsLookedIntoOnceForAllItsWaiters(t *testing.T) {

@@ -12,13 +12,13 @@ const minGarbage = 256
 // tidy compacts the log once enough of it is garbage. The cost is linear in what was
 // appended since the last time.
 func (m *Monitor) tidy() {
-	if m.untidy() && !m.search.abandoned { // which may have left a cut half made
+	if m.untidy() && !m.work.Abandoned() { // which may have left a cut half made
 		m.compact()
 	}
 }
 
 func (m *Monitor) untidy() bool {
-	allowed := len(m.log)/2 - len(m.pieces.filed)*filedBytes // so filing digests does not raise a state's largest size
+	allowed := len(m.log)/2 - m.pieces.Filed()*filedBytes // so filing digests does not raise a state's largest size
 	// An event keeps its digest while it waits.
 	garbage := m.garbage - max(0, m.waiting.count-recentDigests)*digestGarbage
 	return garbage > minGarbage && (garbage > allowed || len(m.log) > maxBytes && garbage > len(m.log)/16)
@@ -61,10 +61,10 @@ func (m *Monitor) compact() {
 	for _, v := range m.owed {
 		m.log = m.appendOwed(v)
 	}
-	for rule := range m.instances.withdrawn.members() {
+	for rule := range m.instances.withdrawn.Members() {
 		m.log = codec.Uint(m.begin(tagWithdrawn), rule)
 	}
-	for rule := range m.instances.decided.members() {
+	for rule := range m.instances.decided.Members() {
 		m.log = codec.Uint(m.begin(tagDecided), rule)
 	}
 	for _, memo := range m.memos {
@@ -78,28 +78,22 @@ func (m *Monitor) compact() {
 
 // compactPieces names them in the order of their numbers.
 func (m *Monitor) compactPieces() {
-	list, filed, events := m.pieces.list, m.pieces.filed, m.history.filed
-	next := 0
-	take := func(from *[]piece) piece {
-		p := (*from)[0]
-		if p.number > next {
-			m.log = codec.Uint(m.begin(tagInFolders), p.number-next)
+	events, next := m.history.filed, 0
+	for p := range m.pieces.All {
+		if p.Number > next {
+			m.log = codec.Uint(m.begin(tagInFolders), p.Number-next)
 		}
-		*from, next = (*from)[1:], p.number+1
-		return p
-	}
-	for len(list)+len(filed) > 0 {
-		switch {
-		case len(filed) == 0 || len(list) > 0 && list[0].number < filed[0].number:
-			m.log = m.appendPiece(take(&list))
-		case filed[0].level > 0:
-			m.log, events = m.appendFolder(take(&filed), events), 0
+		switch next = p.Number + 1; {
+		case !p.Filed:
+			m.log = m.appendPiece(p.Size, p.Hash)
+		case p.Level > 0:
+			m.log, events = m.appendFolder(p, events), 0
 		default:
-			m.log, events = m.appendFiled(take(&filed), events), 0
+			m.log, events = m.appendFiled(p.Hash, events), 0
 		}
 	}
-	if m.pieces.count > next {
-		m.log = codec.Uint(m.begin(tagInFolders), m.pieces.count-next)
+	if m.pieces.Count() > next {
+		m.log = codec.Uint(m.begin(tagInFolders), m.pieces.Count()-next)
 	}
 }
 
@@ -133,7 +127,7 @@ func (m *Monitor) compactSteps(old []byte) {
 		previous = int(s.source)
 		again := 0
 		for _, t := range h.steps[i+1:] {
-			if s.fact == none || s.tag&edgeBits != 0 || t.tag != s.tag || t.haze != 0 || t.source != s.source ||
+			if !s.isFact() || s.tag&edgeBits != 0 || t.tag != s.tag || t.haze != 0 || t.source != s.source ||
 				t.seq != s.seq+uint64(again)+1 || !bytes.Equal(body(&t), body(s)) {
 				break
 			}

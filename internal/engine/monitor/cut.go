@@ -7,7 +7,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -59,18 +61,18 @@ type cut struct {
 	// lineup counts the adoptions that have changed what a shareSet means, or what a start is.
 	lineup int
 
-	standIns map[member]standIn
+	standIns map[member]search.StandIn
 	losses   [][]loss // by subject
 }
 
 // doubts is all facts below some, and a few others.
 type doubts struct {
 	below  int
-	others set
+	others bitset.Set
 }
 
 func (m *Monitor) isDoubted(rule *rules.Rule, f int) bool {
-	return m.cut.number > 0 && (f < m.cut.doubted[rule.Index].below || m.cut.doubted[rule.Index].others.has(f))
+	return m.cut.number > 0 && (f < m.cut.doubted[rule.Index].below || m.cut.doubted[rule.Index].others.Has(f))
 }
 
 // doubtTrigger is due when a search for what it waits for has failed, and might not have in the whole history.
@@ -99,7 +101,7 @@ func (m *Monitor) CutsWithin(events int) bool {
 
 // cutIfDue makes a cut if it is time, and reports whether it was.
 func (m *Monitor) cutIfDue() bool {
-	if !m.CutsWithin(0) || m.encoding <= AbridgedValues || m.search.abandoned {
+	if !m.CutsWithin(0) || m.encoding <= AbridgedValues || m.work.Abandoned() {
 		return false
 	}
 	if m.cut.number == 0 {
@@ -113,15 +115,15 @@ func (m *Monitor) cutIfDue() bool {
 	}
 	m.findNames()
 	m.endOldestInstances()
-	m.search.unbounded()
-	c := cutter{Monitor: m, steps: m.cut.coming[0], facts: int(m.history.steps[m.cut.coming[0]-1].facts)}
+	m.work.AllowAll()
+	c := cutter{Monitor: m, steps: m.cut.coming[0], facts: m.history.FactsBelow(m.cut.coming[0])}
 	for _, stage := range []func(){c.noteOutsiders, c.ageSources, c.findParents, c.findViews, c.divideAndKeep, c.findCovers, c.rewrite} {
-		if m.search.stopped() {
+		if m.work.Stopped() {
 			return true
 		}
 		stage()
 	}
-	if !m.search.abandoned {
+	if !m.work.Abandoned() {
 		m.cut.number, m.cut.ready, m.cut.coming = m.cut.number+1, m.readyEvents(), [2]int{m.cut.coming[1], len(m.history.steps)}
 		m.flags |= hasCut
 		m.unthrottle()
@@ -138,8 +140,8 @@ func (m *Monitor) regainSight() {
 	h := &m.history
 	for i := range h.steps {
 		if s := &h.steps[i]; s.tag == blindStep {
-			s.tag, s.links, s.haze = 0, span{uint32(len(h.parents)), uint32(len(h.parents))}, h.addHaze(haze{{cover: lostPast, shares: m.allShares()}})
-			h.addParent(s, int(s.previous))
+			s.tag, s.haze = 0, h.addHaze(haze{{cover: lostPast, shares: m.allShares()}})
+			h.Link(int32(i), s.previous)
 		}
 	}
 	m.cut.coming = [2]int{len(h.steps), len(h.steps)}
@@ -148,15 +150,15 @@ func (m *Monitor) regainSight() {
 
 // endOldestInstances gives up those for whose triggers the coming cut has no room.
 func (m *Monitor) endOldestInstances() {
-	old, triggers := m.history.steps[m.cut.coming[0]-1].facts, make([]set, len(m.rules.Shares))
+	old, triggers := int32(m.history.FactsBelow(m.cut.coming[0])), make([]bitset.Set, len(m.rules.Shares))
 	for i, g := range m.instances.openFrom(m.instances.first) {
 		if g.fact != none && g.fact < old {
-			triggers[m.rules.Rules[g.rules[i-g.first]].Share].add(int(g.fact))
+			triggers[m.rules.Rules[g.rules[i-g.first]].Share].Add(int(g.fact))
 		}
 	}
 	claims := make([]claim, len(triggers))
 	for share, facts := range triggers {
-		claims[share] = claim{share: share, facts: slices.Collect(facts.members())}
+		claims[share] = claim{share: share, facts: slices.Collect(facts.Members())}
 	}
 	m.ration(claims, m.sizes.Open)
 	for i, g := range m.instances.openFrom(m.instances.first) {
@@ -193,20 +195,20 @@ type cutter struct {
 	// lavish has those with a rule that keepsWhole, and frugal those that have no room for that.
 	lavish, frugal shareSet
 
-	stays set // the sources that are not retired
-	ports set // of steps
+	stays bitset.Set // the sources that are not retired
+	ports bitset.Set // of steps
 	// futures has one for each old step, in forest. Its row is a set of its ports, which takes portWords, and then one of its facts.
 	futures          []future
-	forest           forest
-	lastRow          set
+	forest           bitset.Forest
+	lastRow          bitset.Set
 	portWords, width int
 
 	zones  []zone
 	zoneOf []int32   // by fact
 	covers [][]cover // for each old step
 
-	kept     []set // by term
-	standIns map[member]standIn
+	kept     []bitset.Set // by term
+	standIns map[member]search.StandIn
 	losses   map[lossKey]loss
 	doubted  []doubts
 	markers  *blocking        // the last that markersOf gave
@@ -214,10 +216,10 @@ type cutter struct {
 }
 
 // future is the ports at or after a step, and the old facts after it.
-type future struct{ ports, facts tree }
+type future struct{ ports, facts bitset.Tree }
 
 type zone struct {
-	ports tree
+	ports bitset.Tree
 	// witness is a fact that is kept. It is in an event's past just if the zone is.
 	witness int
 }
@@ -225,13 +227,13 @@ type zone struct {
 func (c *cutter) findParents() {
 	h := &c.history
 	c.parents = make([][]int32, len(h.steps))
-	var last set
+	var last bitset.Set
 	var latest []int32
-	for i := 1; i < len(h.steps) && !c.search.stopped(); i++ {
-		l := h.linksOf(int32(i))
-		if c.parents[i] = l.steps; l.spelled != nil {
-			if !slices.Equal(l.spelled.trimmed(), last) {
-				last, latest = l.spelled.trimmed(), c.latestOldSteps(l.spelled)
+	for i := 1; i < len(h.steps) && !c.work.Stopped(); i++ {
+		l := h.LinksOf(int32(i))
+		if c.parents[i] = l.Steps; l.Spelled != nil {
+			if !slices.Equal(l.Spelled.Trimmed(), last) {
+				last, latest = l.Spelled.Trimmed(), c.latestOldSteps(l.Spelled)
 			}
 			c.parents[i] = latest
 		}
@@ -239,57 +241,57 @@ func (c *cutter) findParents() {
 }
 
 // latestOldSteps returns the steps of those old facts of a past that no other follows.
-func (c *cutter) latestOldSteps(past set) (steps []int32) {
+func (c *cutter) latestOldSteps(past bitset.Set) (steps []int32) {
 	left := slices.Clone(past)
-	for f := range past.members() {
-		if f >= c.facts || !left.has(f) {
+	for f := range past.Members() {
+		if f >= c.facts || !left.Has(f) {
 			continue
 		}
-		steps = append(steps, c.history.facts[f].step)
-		for band := 0; band*bandSize < f; band++ {
-			var before row
-			c.pastOf(&before, f, band)
-			left[band*bandBlocks:].remove(before[:])
-			c.search.visits += bandBlocks
+		steps = append(steps, c.history.StepOf(f))
+		for band := 0; band*bitset.BandSize < f; band++ {
+			var before bitset.Row
+			c.history.PastOf(&before, f, band)
+			left[band*bitset.BandBlocks:].Remove(before[:])
+			c.work.Visit(bitset.BandBlocks)
 		}
 	}
 	return steps
 }
 
 // futureOf returns the row of a fact, which is valid until the next call. In such a row, a fact's bit is its column.
-func (c *cutter) futureOf(f int) set {
-	after := c.futures[c.history.facts[f].step]
-	c.lastRow = c.lastRow.emptied(c.width)
-	c.forest.spell(c.lastRow, after.ports)
-	c.forest.spell(c.factsIn(c.lastRow), after.facts)
+func (c *cutter) futureOf(f int) bitset.Set {
+	after := c.futures[c.history.StepOf(f)]
+	c.lastRow = c.lastRow.Emptied(c.width)
+	c.forest.Spell(c.lastRow, after.ports)
+	c.forest.Spell(c.factsIn(c.lastRow), after.facts)
 	return c.lastRow
 }
 
-func (c *cutter) factsIn(row set) set { return row[c.portWords:] }
+func (c *cutter) factsIn(row bitset.Set) bitset.Set { return row[c.portWords:] }
 
 func (c *cutter) findFutures() {
-	port := c.ports.count()
-	c.portWords = blocksFor(port)
-	c.width = c.portWords + blocksFor(c.facts)
-	c.futures, c.forest = make([]future, c.steps), newForest(max(port, c.facts))
+	port := c.ports.Count()
+	c.portWords = bitset.BlocksFor(port)
+	c.width = c.portWords + bitset.BlocksFor(c.facts)
+	c.futures, c.forest = make([]future, c.steps), bitset.NewForest(max(port, c.facts))
 	children := make([][]int32, c.steps)
-	var ports, facts []tree
+	var ports, facts []bitset.Tree
 	var members []int
-	for i := c.steps - 1; i > 0 && !c.search.stopped(); i-- {
+	for i := c.steps - 1; i > 0 && !c.work.Stopped(); i-- {
 		ports, facts, members = ports[:0], facts[:0], members[:0]
 		for _, child := range children[i] {
 			ports, facts = append(ports, c.futures[child].ports), append(facts, c.futures[child].facts)
-			if f := int(c.history.steps[child].fact); f != none {
+			if f := c.history.FactAt(child); f != none {
 				members = append(members, f)
 			}
 			c.noteRow()
 		}
-		c.futures[i].facts, children[i] = c.forest.union(facts, members), nil
-		if members = members[:0]; c.ports.has(i) {
+		c.futures[i].facts, children[i] = c.forest.Union(facts, members), nil
+		if members = members[:0]; c.ports.Has(i) {
 			port--
 			members = append(members, port)
 		}
-		c.futures[i].ports = c.forest.union(ports, members)
+		c.futures[i].ports = c.forest.Union(ports, members)
 		for _, p := range c.parents[i] {
 			children[p] = append(children[p], int32(i))
 		}
@@ -297,13 +299,13 @@ func (c *cutter) findFutures() {
 }
 
 // noteRow accounts for a pass over one row.
-func (c *cutter) noteRow() { c.search.visits += int64(1 + c.width/4) }
+func (c *cutter) noteRow() { c.work.Visit(1 + c.width/4) }
 
 func (c *cutter) findZones() {
 	c.zoneOf, c.numbers = make([]int32, c.facts), map[string]int32{}
-	byPorts := map[tree]int32{}
+	byPorts := map[bitset.Tree]int32{}
 	for f := range c.facts {
-		ports := c.futures[c.history.facts[f].step].ports
+		ports := c.futures[c.history.StepOf(f)].ports
 		if _, ok := byPorts[ports]; !ok {
 			byPorts[ports], c.zones = int32(len(c.zones)), append(c.zones, zone{ports, f})
 		}
@@ -332,8 +334,8 @@ func (c *cutter) findCovers() {
 	c.covers = make([][]cover, c.steps)
 	for i := 1; i < c.steps; i++ {
 		others := c.allShares()
-		if f := h.steps[i].fact; f != none {
-			own := c.owners.of(int(f))
+		if f := h.FactAt(int32(i)); f != none {
+			own := c.owners.of(f)
 			c.covers[i], others = c.withCover(nil, cover{c.zoneOf[f], own}), others&^own
 		}
 		for _, p := range c.parents[i] {
@@ -359,7 +361,7 @@ func (c *cutter) implies(a, b int32) bool {
 	if min(a, b) <= wholeCut {
 		return a <= b
 	}
-	return a == b || c.forest.within(c.zones[a].ports, c.zones[b].ports)
+	return a == b || c.forest.Within(c.zones[a].ports, c.zones[b].ports)
 }
 
 // withCover adds one to a list. For each share, it leaves out the zones that another implies.

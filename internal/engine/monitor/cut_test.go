@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/known"
@@ -94,7 +95,7 @@ func TestAnEndlessKeyIsJudgedExactlyInBoundedSpace(t *testing.T) {
 				typ, attrs, satisfied := a.next(r)
 				seqs[source]++
 				sent = append(sent, newEvent(source, seqs[source], typ, attrs, []event.ID{a.last}[:min(1, a.events-1)]...))
-				before := m.search.effort()
+				before := m.work.Total()
 				m.Fold(&sent[i], 0, timeout)
 				if a.last = sent[i].ID; i%10 == 0 { // a branch that nothing follows
 					m.Fold(new(newEvent(fmt.Sprint("mailer-", i), 1, "logout", "", a.last)), 0, timeout)
@@ -113,7 +114,7 @@ func TestAnEndlessKeyIsJudgedExactlyInBoundedSpace(t *testing.T) {
 				}
 				home.save(m)
 				third := 3 * i / events
-				size[third], effort[third] = max(size[third], int64(len(m.log))), effort[third]+m.search.effort()-before
+				size[third], effort[third] = max(size[third], int64(len(m.log))), effort[third]+m.work.Total()-before
 			}
 			if 4*size[2] > 5*size[1] || 2*effort[2] > 3*effort[1] {
 				t.Errorf("by thirds, the state had %d bytes, and the work was %d", size, effort)
@@ -221,8 +222,8 @@ func TestADenseHistoryIsCutExactly(t *testing.T) {
 		}
 		before = ids
 	}
-	if len(m.history.words) == 0 || len(m.history.facts) > 350 {
-		t.Errorf("it has %d words of spelled pasts, and %d facts", len(m.history.words), len(m.history.facts))
+	if !m.history.AnySpelled() || len(m.history.facts) > 350 {
+		t.Errorf("it has spelled pasts: %v, and %d facts", m.history.AnySpelled(), len(m.history.facts))
 	}
 }
 
@@ -365,7 +366,8 @@ func TestTheTablesOfACutAreLinearInItsOpenTriggers(t *testing.T) {
 			c.findParents()
 			c.pinTriggers()
 			c.findFutures()
-			return len(c.futures) + len(c.forest.forks.values) + bandBlocks*len(c.forest.leaves.values)
+			leaves, forks := c.forest.Size()
+			return len(c.futures) + forks + bitset.BandBlocks*leaves
 		}
 		if few, many := words(1000), words(8000); many > 12*few {
 			t.Errorf("%+v: they have %d words, and %d for eight times the triggers", shape, few, many)

@@ -31,17 +31,6 @@ func mayBeBarred(rule *rules.Rule) bool {
 	return rule.Since != nil || len(rule.Demanded()) > len(rule.Plans[0].Levels)
 }
 
-// hasLooseArrow reports whether the two ends of an arrow have concurrent facts. If none has, only links to the trigger can be missing.
-func (m *Monitor) hasLooseArrow(rule *rules.Rule) bool {
-	m.search.start(rule.Plans[0], false)
-	for i := range rule.Plans[0].Levels {
-		if l := m.looseInto(i); l != nil && len(l.to) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // loseLinkable notes that a fact of a stage goes. alike says that those which stay in its place have its class.
 func (t *thinning) loseLinkable(s *stage, f int, alike, endsChain, dead bool) {
 	plan := t.rule.Plans[0]
@@ -61,8 +50,8 @@ func (t *thinning) loseLinkable(s *stage, f int, alike, endsChain, dead bool) {
 
 // cutHidesLinkable reports whether the whole history might have the match that seekLinkable has not found for the search's trigger.
 func (m *Monitor) cutHidesLinkable(rule *rules.Rule, newest int) bool {
-	trigger, levels := m.search.trigger.fact, rule.Plans[0].Levels
-	isEmpty := func(l rules.Level) bool { return m.matching(l.Term, guardLayer, false).facts.within(nil) }
+	trigger, levels := m.search.Trigger(), rule.Plans[0].Levels
+	isEmpty := func(l rules.Level) bool { return m.search.Possible(l.Term).Facts().Within(nil) }
 	switch {
 	case m.cut.number == 0, m.isWhole(rule), newest != none && len(levels) == 1:
 		return false
@@ -72,7 +61,7 @@ func (m *Monitor) cutHidesLinkable(rule *rules.Rule, newest int) bool {
 		return false
 	}
 	inSight := lostMatches | lostLoose
-	if m.hasLooseArrow(rule) {
+	if m.search.HasLooseArrow(rule) {
 		inSight |= lostLinked
 	}
 	return m.anyLoss(rule, inSight|lostUnlinked, func(l loss) bool { return !m.seesZone(l.fact, trigger) }) || m.lossInSight(rule, inSight, trigger)
@@ -84,9 +73,9 @@ func (m *Monitor) cutSpoilsLinkable(rule *rules.Rule) bool {
 	if m.cut.facts == 0 {
 		return false
 	}
-	facts, old := []int{s.trigger.fact}, 0
-	for _, p := range s.picks {
-		if facts = append(facts, p.fact); m.isOld(p.fact) {
+	facts, old := []int{s.Trigger()}, 0
+	for i := range s.Plan().Levels {
+		if facts = append(facts, s.Picked(i)); m.isOld(s.Picked(i)) {
 			old++
 		}
 	}
@@ -101,7 +90,7 @@ func (m *Monitor) cutSpoilsLinkable(rule *rules.Rule) bool {
 		return term != nil && slices.ContainsFunc(facts, func(f int) bool { return m.hasHazy(rule, term, oldest, f) })
 	}
 	// The cut kept only what stands between an old pick and later events in the recorded order.
-	leadsToOld := func(l rules.Level) bool { return l.Next != rules.Trigger && m.isOld(s.picks[l.Next].fact) }
-	return !m.isWhole(rule) && (old > 1 || slices.ContainsFunc(s.plan.Levels, leadsToOld)) ||
+	leadsToOld := func(l rules.Level) bool { return l.Next != rules.Trigger && m.isOld(s.Picked(l.Next)) }
+	return !m.isWhole(rule) && (old > 1 || slices.ContainsFunc(s.Plan().Levels, leadsToOld)) ||
 		m.anyLoss(rule, lostMatches, anywhere) || slices.ContainsFunc(append(rule.Demanded(), rule.Since), mayIntervene)
 }

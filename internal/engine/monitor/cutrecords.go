@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 )
 
 // The tags of cuts, with what follows each.
@@ -45,7 +47,7 @@ func (m *Monitor) compactCut(old []byte) {
 			kind |= detachedStep
 		}
 		b = h.hazeOf(int32(i)).append(append(appendPlace(b, place{int(s.source), s.seq}), kind))
-		b = codec.AppendList(b, h.parents[s.links.start:s.links.end], func(b []byte, p int32) []byte { return codec.Uint(b, i-1-int(p)) })
+		b = codec.AppendList(b, h.LinksOf(int32(i)).Steps, func(b []byte, p int32) []byte { return codec.Uint(b, i-1-int(p)) })
 		b = append(b, old[s.body.start:s.body.end]...)
 	}
 	b = codec.Uint(codec.Uint(codec.AppendList(b, c.doubted, appendDoubts), c.anchored), c.lineup)
@@ -53,13 +55,13 @@ func (m *Monitor) compactCut(old []byte) {
 	members := slices.SortedFunc(maps.Keys(c.standIns), func(a, b member) int { return cmp.Or(a.fact-b.fact, a.term-b.term) })
 	b = codec.AppendList(b, members, func(b []byte, at member) []byte {
 		s := c.standIns[at]
-		return s.subtotal.Append(codec.Uint(codec.Uint(codec.Uint(b, at.fact), at.term), s.copies))
+		return s.Subtotal.Append(codec.Uint(codec.Uint(codec.Uint(b, at.fact), at.term), s.Copies))
 	})
 	m.log = codec.AppendList(b, c.losses, func(b []byte, losses []loss) []byte { return codec.AppendList(b, losses, appendLoss) })
 }
 
 func appendDoubts(b []byte, d doubts) []byte {
-	return codec.AppendList(codec.Uint(b, d.below), slices.Collect(d.others.members()), codec.Uint)
+	return codec.AppendList(codec.Uint(b, d.below), slices.Collect(d.others.Members()), codec.Uint)
 }
 
 func appendLoss(b []byte, l loss) []byte {
@@ -90,17 +92,17 @@ func (m *Monitor) decodeCut(r *codec.Reader) {
 	for rule := range r.Below(len(c.doubted) + 1) {
 		c.doubted[rule].below = r.Below(c.facts + 1)
 		for range r.Count() {
-			c.doubted[rule].others.add(r.Below(sharedRoom * maxSteps))
+			c.doubted[rule].others.Add(r.Below(sharedRoom * maxSteps))
 		}
 	}
 	c.anchored, c.lineup = r.Below(math.MaxInt), r.Below(math.MaxInt)
 	for range r.Count() {
 		c.anchors = append(c.anchors, anchor{r.Below(c.anchored + 1), r.Below(c.facts)})
 	}
-	c.standIns = map[member]standIn{}
+	c.standIns = map[member]search.StandIn{}
 	for range r.Count() {
 		at := member{r.Below(c.facts), r.Below(m.rules.Terms)}
-		c.standIns[at] = standIn{r.Below(math.MaxInt), rules.ReadSubtotal(r)}
+		c.standIns[at] = search.StandIn{Copies: r.Below(math.MaxInt), Subtotal: rules.ReadSubtotal(r)}
 	}
 	c.losses = make([][]loss, r.Count())
 	for subject := range c.losses {
@@ -116,7 +118,7 @@ func (m *Monitor) decodeDoubted(r *codec.Reader) {
 	case f == none:
 		m.cut.doubted[rule].below = m.cut.facts
 	default:
-		m.cut.doubted[rule].others.add(f)
+		m.cut.doubted[rule].others.Add(f)
 	}
 }
 
@@ -135,18 +137,19 @@ func (m *Monitor) decodeOldStep(r *codec.Reader) {
 	}
 	latest := len(h.steps) - 1
 	h.steps = append(h.steps, step{
-		seq: at.seq, source: int32(at.source), fact: none, facts: int32(len(h.facts)), links: span{uint32(len(h.parents)), uint32(len(h.parents))},
+		seq: at.seq, source: int32(at.source),
 		tag: listedEdge | kind&factBits, detached: kind&detachedStep != 0, haze: h.addHaze(blurs),
 	})
+	h.AddStep()
 	s := &h.steps[latest+1]
 	if from := &h.sources[at.source]; !s.detached {
 		m.events += at.seq - from.ready
 		s.previous, from.last, from.ready, from.top = from.last, int32(latest+1), at.seq, at.seq
 	}
 	for range r.Count() {
-		h.addParent(s, latest-r.Below(latest))
+		h.AddParent(int32(latest - r.Below(latest)))
 	}
-	h.area += blocksFor(len(h.facts) + 1)
+	h.area += bitset.BlocksFor(len(h.facts) + 1)
 	if s.body.start = m.offset(r); kind&factBits != 0 {
 		m.decodeFact(r, s)
 	}

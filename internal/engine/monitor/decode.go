@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 )
@@ -66,7 +68,7 @@ func (m *Monitor) decodeSource(r *codec.Reader) int {
 }
 
 func (m *Monitor) decodeNameApart(r *codec.Reader) {
-	h, number := &m.history, m.pieces.readNumber(r)
+	h, number := &m.history, m.pieces.ReadNumber(r)
 	if number == none || len(h.sources) >= maxKnownSources {
 		r.Fail()
 		return
@@ -143,13 +145,13 @@ func (m *Monitor) decodeStep(r *codec.Reader, source int, tag byte) {
 	s.body.start = m.offset(r)
 	switch tag & edgeBits {
 	case latestEdge:
-		h.addParent(s, latest)
+		h.AddParent(int32(latest))
 	case listedEdge:
 		for range r.Count() {
-			h.addParent(s, latest-r.Below(latest))
+			h.AddParent(int32(latest - r.Below(latest)))
 		}
 	case spelledSet:
-		h.decodeSet(r, s)
+		h.decodeSet(r)
 	}
 	if tag&factBits != 0 {
 		m.decodeFact(r, s)
@@ -157,16 +159,16 @@ func (m *Monitor) decodeStep(r *codec.Reader, source int, tag byte) {
 	s.body.end = m.offset(r)
 }
 
-func (h *history) decodeSet(r *codec.Reader, s *step) {
-	s.links.start = uint32(len(h.words))
-	for block := range blocksFor(len(h.facts)) {
+func (h *history) decodeSet(r *codec.Reader) {
+	h.spelled = h.spelled[:0]
+	for block := range bitset.BlocksFor(len(h.facts)) {
 		word := r.Fixed64()
-		if word != 0 && newestIn(block, word) >= len(h.facts) {
+		if word != 0 && bitset.NewestIn(block, word) >= len(h.facts) {
 			r.Fail()
 		}
-		h.words = append(h.words, word)
+		h.spelled = append(h.spelled, word)
 	}
-	s.links.end, s.word = uint32(len(h.words)), set(h.words[s.links.start:]).word(0)
+	h.Spell(h.spelled)
 }
 
 // addBlindStep adds a step with no set. A source has at most one, so no limit applies.
@@ -192,7 +194,7 @@ func (m *Monitor) decodeFact(r *codec.Reader, s *step) {
 	}
 	f.values = m.offset(r)
 	skipValues(r, typ)
-	h.addFact(s, f)
+	h.addFact(f)
 }
 
 func skipValues(r *codec.Reader, typ *rules.Type) {
@@ -213,13 +215,13 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 			h.sources[i].first = m.format.readDigest(r)
 		}
 	case tagPiece:
-		m.pieces.add(piece{size: r.Below(maxLog), hash: r.Fixed64()})
+		m.pieces.Add(r.Below(maxLog), r.Fixed64())
 	case tagFiled:
 		m.decodeFiled(r)
 	case tagFolder:
 		m.decodeFolder(r)
 	case tagInFolders:
-		m.pieces.count += r.Below(maxPieces - m.pieces.count)
+		m.pieces.Skip(r.Below(piece.MaxNumber - m.pieces.Count()))
 	case tagNameApart:
 		m.decodeNameApart(r)
 	case tagWait, tagWaitApart:
@@ -244,11 +246,11 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		}
 	case tagDecided:
 		if i := index(r, len(m.rules.Rules)); i != none {
-			m.instances.decided.add(i)
+			m.instances.decided.Add(i)
 		}
 	case tagWithdrawn:
 		if i := index(r, len(m.rules.Rules)); i != none {
-			m.instances.withdrawn.add(i)
+			m.instances.withdrawn.Add(i)
 		}
 	case tagOpenMany:
 		m.decodeOpenMany(r)
@@ -386,7 +388,7 @@ func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 		return
 	}
 	if w.deadline != 0 {
-		m.timers.push(timer{w.deadline, waiterTimer, len(m.waiting.waiters)})
+		m.timers.Push(timer{w.deadline, waiterTimer, len(m.waiting.waiters)})
 	}
 	m.events++
 	m.waiting.enter()
@@ -395,7 +397,7 @@ func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 
 func (m *Monitor) decodeEdges(r *codec.Reader, tag byte) edgeReader {
 	if tag == tagWaitApart {
-		return edgeReader{left: r.Below(maxLog), piece: m.pieces.readNumber(r)}
+		return edgeReader{left: r.Below(maxLog), piece: m.pieces.ReadNumber(r)}
 	}
 	e := edgeReader{piece: none, left: r.Count()}
 	e.offset = int(m.offset(r))
@@ -424,14 +426,14 @@ func (m *Monitor) decodeAgain(r *codec.Reader) {
 	h := &m.history
 	for n := r.Uint(); n > 0; n-- {
 		model := h.steps[len(h.steps)-1]
-		if model.fact == none || model.tag&edgeBits != 0 || h.overfull() {
+		if !model.isFact() || model.tag&edgeBits != 0 || h.overfull() {
 			r.Fail()
 			return
 		}
 		m.advance(int(model.source))
 		s := h.addStep(int(model.source), model.tag)
 		s.body = model.body
-		h.addFact(s, h.facts[model.fact])
+		h.addFact(h.facts[len(h.facts)-1])
 	}
 }
 

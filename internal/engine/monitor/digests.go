@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -46,7 +47,7 @@ func (m *Monitor) latestDigests() []digest {
 
 // fileDigests files those that are about to leave the state.
 func (m *Monitor) fileDigests() {
-	if m.cut.number > 0 && m.untidy() && !m.search.abandoned && m.findNames() {
+	if m.cut.number > 0 && m.untidy() && !m.work.Abandoned() && m.findNames() {
 		m.fileBlocks()
 		m.compact()
 	}
@@ -57,8 +58,8 @@ func (m *Monitor) fileDigests() {
 			entries = append(entries, newestFormat.appendDigest(sortable(place{int(d.source), d.seq}), d.value))
 		}
 		slices.SortFunc(entries, bytes.Compare)
-		filed := piece{hash: m.hold(slices.Concat(entries...))}
-		m.commit(m.appendFiled(filed, m.events-uint64(len(unfiled)-recentDigests)))
+		hash := m.pieces.Hold(slices.Concat(entries...))
+		m.commit(m.appendFiled(hash, m.events-uint64(len(unfiled)-recentDigests)))
 	}
 }
 
@@ -123,13 +124,27 @@ func sortable(at place) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(b, uint16(at.source)), at.seq)
 }
 
-func (m *Monitor) appendFiled(p piece, events uint64) []byte {
-	return codec.Uint(codec.Fixed64(m.begin(tagFiled), p.hash), events)
+func (m *Monitor) appendFiled(hash, events uint64) []byte {
+	return codec.Uint(codec.Fixed64(m.begin(tagFiled), hash), events)
 }
 
 func (m *Monitor) decodeFiled(r *codec.Reader) {
-	m.pieces.filed = append(m.pieces.filed, m.pieces.next(piece{size: recentDigests * entryBytes, hash: r.Fixed64()}))
+	m.pieces.AddFiled(recentDigests*entryBytes, r.Fixed64())
 	m.history.filed = max(m.history.filed, r.Uint())
+}
+
+func (m *Monitor) appendFolder(p piece.Named, events uint64) []byte {
+	return codec.Uint(codec.Fixed64(codec.Uint(codec.Uint(m.begin(tagFolder), p.Level), p.Size), p.Hash), events)
+}
+
+func (m *Monitor) decodeFolder(r *codec.Reader) {
+	level, size, hash := uint8(r.Below(piece.MaxLevel)), r.Below(maxLog), r.Fixed64()
+	if level == 0 {
+		r.Fail()
+		return
+	}
+	m.history.filed = max(m.history.filed, r.Uint())
+	m.garbage += m.pieces.AddFolder(level, size, hash) * filedBytes
 }
 
 // digest returns that of an event that has arrived, if it is still known. If its source is none, it is retired.
@@ -160,7 +175,11 @@ func (m *Monitor) digest(id event.ID, at place, retired *retiree) (value uint64,
 	if filedAs == 0 {
 		return 0, false
 	}
-	return m.filedDigest(m.pieces.filed, place{filedAs - 1, at.seq})
+	m.pieces.SearchFiled(filedAs-1, at.seq, func(filed []byte) bool {
+		value, known = findDigest(filed, place{filedAs - 1, at.seq})
+		return known
+	})
+	return value, known
 }
 
 // filedAs is that of a source's age.
@@ -172,15 +191,6 @@ func (m *Monitor) filedAs(source int) int {
 		return m.cut.ages[source].filedAs
 	}
 	return 0
-}
-
-// readFiled returns one of some filed pieces, or nil if it is not to be had.
-// Its reads are few, and are not counted, since they must leave a portion room for its verdicts.
-func (m *Monitor) readFiled(among []piece, i int) []byte {
-	if p, _ := m.fetch(among, i); p != nil {
-		return p.bytes
-	}
-	return nil
 }
 
 func findDigest(filed []byte, at place) (value uint64, found bool) {
@@ -202,6 +212,6 @@ func (m *Monitor) conflicts(e *event.Event, at place, retired *retiree) bool {
 		return false
 	}
 	former := e.FormerDigests()
-	m.search.visits += int64(len(e.Attrs)) * digestWork
+	m.work.Visit(len(e.Attrs) * digestWork)
 	return first != m.format.digestOf(former.Summed) && (m.format != untrackedFormat || first != m.format.digestOf(former.Rounded))
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/verify/short"
 )
@@ -63,8 +64,9 @@ func TestAnOldRepeatFetchesDigestsAndNoValues(t *testing.T) {
 		t.Fatalf("the result is %d, and %d pieces are wanted", got, len(bare.Wanted()))
 	}
 	again := load(t, m.rules, stateOf(m))
+	_, made := m.NewPieces()
 	for _, id := range bare.Wanted() {
-		again.PieceCache().Put(id.Number, m.PieceCache().at(id.Number).bytes)
+		again.PieceCache().Put(id.Number, made[id.Number])
 	}
 	if got := again.Fold(nth(2), 0, timeout); got != Repeat {
 		t.Errorf("with those, the result is %d", got)
@@ -115,7 +117,7 @@ func TestOldDigestsCostAKeyLittleHoweverLongItLives(t *testing.T) {
 	}
 	for i := 3; i < events; i += 9973 {
 		elsewhere := load(t, m.rules, stateOf(m))
-		if fetches := home.foldElsewhere(t, elsewhere, scan(i, "a"), false); fetches > 4 || elsewhere.PieceCache().Bytes() > 2*leastWanted {
+		if fetches := home.foldElsewhere(t, elsewhere, scan(i, "a"), false); fetches > 4 || elsewhere.PieceCache().Bytes() > 2*piece.LeastWanted {
 			t.Errorf("event %d took %d fetches, and %d bytes", i, fetches, elsewhere.PieceCache().Bytes())
 		}
 		wantVerdicts(t, elsewhere, "* conflict")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -28,7 +29,7 @@ type doubtState struct {
 	doubtStatus
 	cause string // of the earliest doubt that has not settled, if known. It aliases the log
 	// The facts that have raised a doubt are its roots.
-	pending, settled set
+	pending, settled bitset.Set
 	raisers          map[int]raiser // by waiter
 	rules            []ruleDoubt    // by rule, as far as any has one
 
@@ -64,7 +65,7 @@ type raiser struct {
 type ruleDoubt struct {
 	flags ruleDoubtFlags
 	// anchors has triggers whose verdicts have settled.
-	anchors set
+	anchors bitset.Set
 }
 
 type ruleDoubtFlags uint8
@@ -173,9 +174,9 @@ func (d *doubtState) rewind(by time.Duration) {
 
 // renumber follows a cut. A compaction must follow.
 func (d *doubtState) renumber(fact func(int) int, trigger func(place) place) {
-	facts := func(old set) (renumbered set) {
-		for f := range old.members() {
-			renumbered.add(fact(f))
+	facts := func(old bitset.Set) (renumbered bitset.Set) {
+		for f := range old.Members() {
+			renumbered.Add(fact(f))
 		}
 		return renumbered
 	}
@@ -218,8 +219,8 @@ func (r ruleDoubt) append(b []byte, rule int) []byte {
 	return appendFacts(append(codec.Uint(b, rule), byte(r.flags)), r.anchors)
 }
 
-func appendFacts(b []byte, facts set) []byte {
-	return codec.AppendList(b, facts.trimmed(), codec.Uint)
+func appendFacts(b []byte, facts bitset.Set) []byte {
+	return codec.AppendList(b, facts.Trimmed(), codec.Uint)
 }
 
 // holdOverhead is about the size of a hold's records without their texts.
@@ -250,11 +251,11 @@ func (s settler) decode(r *codec.Reader, tag byte) {
 		s.garbage += int(s.offset(r) - start)
 	case tagRoot:
 		if f := index(r, len(s.history.facts)); f != none {
-			d.pending.add(f)
+			d.pending.Add(f)
 			s.garbage += int(s.offset(r) - start)
 		}
 	case tagRootsSettled:
-		d.settled, d.pending = union(d.settled, d.pending), nil
+		d.settled, d.pending = bitset.Union(d.settled, d.pending), nil
 		s.garbage++
 	case tagRoots:
 		d.pending, d.settled = s.readFacts(r), s.readFacts(r)
@@ -262,7 +263,7 @@ func (s settler) decode(r *codec.Reader, tag byte) {
 		if rule := index(r, len(s.rules.Rules)); rule != none {
 			x := d.edit(rule)
 			x.flags |= ruleDoubtFlags(r.Byte())
-			x.anchors = union(x.anchors, s.readFacts(r))
+			x.anchors = bitset.Union(x.anchors, s.readFacts(r))
 		}
 	case tagHold:
 		s.decodeHold(r)
@@ -273,18 +274,9 @@ func (s settler) decode(r *codec.Reader, tag byte) {
 	}
 }
 
-// union may change either set.
-func union(a, b set) set {
-	if len(a) < len(b) {
-		a, b = b, a
-	}
-	a.include(b)
-	return a
-}
-
-func (s settler) readFacts(r *codec.Reader) (facts set) {
+func (s settler) readFacts(r *codec.Reader) (facts bitset.Set) {
 	for block := range r.Count() {
-		if facts = append(facts, r.Uint()); facts[block]&^bitsBelow(block, len(s.history.facts)) != 0 {
+		if facts = append(facts, r.Uint()); facts[block]&^bitset.BitsBelow(block, len(s.history.facts)) != 0 {
 			r.Fail()
 		}
 	}
@@ -329,7 +321,7 @@ func (s settler) decodeRelease(r *codec.Reader) {
 	}
 	h := &d.open()[0]
 	if r.Bool() && h.fact < len(s.history.facts) {
-		d.edit(h.rule).anchors.add(h.fact)
+		d.edit(h.rule).anchors.Add(h.fact)
 	}
 	delete(d.unfilled, h.holdKey)
 	d.released++

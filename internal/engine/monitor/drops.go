@@ -2,6 +2,8 @@ package monitor
 
 import (
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/lists"
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -65,13 +67,13 @@ func (m *Monitor) findDoomed(closes bool) {
 	if !d.valid {
 		*d = doom{valid: true, from: map[int]doomed{}, dependents: d.dependents[:0]}
 	}
-	for ; d.drops < len(w.drops) && !m.search.stopped(); d.drops++ {
-		m.search.visits += recordWork
+	for ; d.drops < len(w.drops) && !m.work.Stopped(); d.drops++ {
+		m.work.Visit(effort.Record)
 		if at := w.drops[d.drops]; w.isDropped(at) {
 			m.condemn(at, at)
 		}
 	}
-	for ; d.waiters < len(w.waiters) && !m.search.stopped(); d.waiters++ {
+	for ; d.waiters < len(w.waiters) && !m.work.Stopped(); d.waiters++ {
 		if x := w.waiters[d.waiters]; !x.left {
 			for need, ok := (place{x.at.source, x.at.seq - 1}), true; ok; need, ok = x.edges.next(m) {
 				if !m.history.isReady(need) {
@@ -80,7 +82,7 @@ func (m *Monitor) findDoomed(closes bool) {
 			}
 		}
 	}
-	for len(d.todo) > 0 && !m.search.stopped() {
+	for len(d.todo) > 0 && !m.work.Stopped() {
 		t := d.todo[len(d.todo)-1]
 		x := &w.waiters[t.waiter]
 		if x.deadline != 0 && (!closes || m.putsOff()) {
@@ -103,21 +105,21 @@ func (d *doom) depend(waiter int, need place) {
 	if first, ok := d.from[need.source]; ok && first.seq <= need.seq {
 		d.todo = append(d.todo, doomedWaiter{waiter, first.cause})
 	}
-	d.dependents = withList(d.dependents, need.source)
+	d.dependents = lists.Extend(d.dependents, need.source)
 	d.dependents[need.source] = append(d.dependents[need.source], dependent{waiter, need.seq})
 }
 
 // condemn notes that the event at a place, and so every later one of its source, needs cause.
 func (m *Monitor) condemn(at, cause place) {
 	d := &m.waiting.doom
-	m.search.visits += recordWork
+	m.work.Visit(effort.Record)
 	first, had := d.from[at.source]
 	if had && first.seq <= at.seq {
 		return
 	}
 	d.from[at.source] = doomed{at.seq, cause}
-	d.dependents = withList(d.dependents, at.source)
-	m.search.visits += int64(len(d.dependents[at.source]))
+	d.dependents = lists.Extend(d.dependents, at.source)
+	m.work.Visit(len(d.dependents[at.source]))
 	for _, x := range d.dependents[at.source] {
 		if x.needs >= at.seq && (!had || x.needs < first.seq) {
 			d.todo = append(d.todo, doomedWaiter{x.waiter, cause})

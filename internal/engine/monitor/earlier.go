@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -20,7 +21,7 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 		return
 	}
 	if m.flags&portioned != 0 { // what the first try has left undone comes first
-		if m.resume(); c.putOff || m.search.stopped() {
+		if m.resume(); c.putOff || m.work.Stopped() {
 			return
 		}
 		at.source = m.history.find(e.Source) // there may have been a cut
@@ -67,10 +68,10 @@ func (m *Monitor) answerAgain(e *event.Event, at place) {
 		return
 	}
 	for _, raw := range c.raw {
-		c.values = append(c.values, m.search.evaluator.Parse(raw))
+		c.values = append(c.values, m.work.Evaluator.Parse(raw))
 	}
 	for i, role := range c.typ.Roles {
-		if role.Use == rules.AsAwaited && !role.Term.NeedsSure && c.guards[i] == rules.True && !m.isWithdrawn(role.Rule) && !m.search.stopped() {
+		if role.Use == rules.AsAwaited && !role.Term.NeedsSure && c.guards[i] == rules.True && !m.isWithdrawn(role.Rule) && !m.work.Stopped() {
 			m.judgeAwaited(role)
 		}
 	}
@@ -85,7 +86,7 @@ func (m *Monitor) countAgain(at place, arrived time.Duration) {
 	f := m.instances.late[k].fact
 	m.noteLate(lateFact{f, arrived})
 	for _, role := range m.typeOf(f).KeptUntracked.Roles {
-		if isCounted(role) && m.instances.count > 0 && !m.isWithdrawn(role.Rule) && m.markOf(f, role.Index) == sureMark {
+		if isCounted(role) && m.instances.count > 0 && !m.isWithdrawn(role.Rule) && m.markOf(f, role.Index) == search.SureMark {
 			m.count(role, f)
 		}
 	}

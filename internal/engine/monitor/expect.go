@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 )
 
 // triggerIndex finds the open instances of one rule that waits.
@@ -15,30 +17,29 @@ type triggerIndex struct {
 	instances []int32
 	// hopeless has facts that are known to have no instance that an event could still answer,
 	// and answered steps with no open instance at or before them.
-	hopeless, answered set
+	hopeless, answered bitset.Set
 	// allowed has the times of the events that can count for the instances.
 	allowed periods
 	// tallies is for an until rule, by instance. They hold while revised is that of the instances.
-	tallies map[int]tally
+	tallies map[int]search.Tally
 	revised int
-	ceiling ceiling
+	ceiling search.Ceiling
 }
 
 func (x *triggerIndex) reset() {
 	x.instances, x.hopeless, x.answered = x.instances[:0], x.hopeless[:0], x.answered[:0]
-	x.allowed, x.tallies, x.ceiling = x.allowed[:0], nil, ceiling{}
+	x.allowed, x.tallies, x.ceiling = x.allowed[:0], nil, search.Ceiling{}
 }
 
 // triggersOf returns the index of such a rule, up to date.
 func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
-	s := &m.search
-	for i, g := range m.instances.openFrom(s.indexed) {
-		if s.visits += indexWork; s.stopped() {
+	for i, g := range m.instances.openFrom(m.derived.indexed) {
+		if m.work.Visit(indexWork); m.work.Stopped() {
 			break
 		}
 		if g.fact != none && m.instances.awaits(i) {
 			of := m.rules.Rules[g.rules[i-g.first]]
-			x := &s.notesOn(of.When, guardLayer, true).triggers
+			x := &m.notesOn(of).triggers
 			x.allowed.add(int(g.fact), m.allowed(g, of))
 			for len(x.instances) <= int(g.fact) {
 				x.instances = append(x.instances, none)
@@ -46,8 +47,8 @@ func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
 			x.instances[g.fact] = int32(i)
 		}
 	}
-	s.indexed = m.instances.size
-	return &s.notesOn(rule.When, guardLayer, true).triggers
+	m.derived.indexed = m.instances.size
+	return &m.notesOn(rule).triggers
 }
 
 // open returns the open instance of fact f, which may be none, or else none.
@@ -65,15 +66,16 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 		return
 	}
 	m.allowSearch(rule)
-	s.start(rule.Plans[0], true)
-	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
+	s.Start(rule.Plans[0], true)
+	s.Pick(0, role.Term, len(m.history.facts))
+	m.derived.answers = m.derived.answers[:0]
 	complete := true
-	if rule.Where == nil && !rule.AnyOrder && m.current.time.IsZero() && m.wallClock == 0 && !m.missesADeadline(m.current.emitted) && len(m.history.words) == 0 && m.current.links.spelled == nil {
+	if rule.Where == nil && !rule.AnyOrder && m.current.time.IsZero() && m.wallClock == 0 && !m.missesADeadline(m.current.emitted) && !m.history.AnySpelled() {
 		m.answerAll(m.triggersOf(rule), m.oldestOpen())
 	} else {
 		complete = m.answerPassing(rule)
 	}
-	m.conclude(rule, func() { m.sayMatch(rule, s.plan) }, s.answers...)
+	m.conclude(rule, func() { m.sayMatch(rule) }, m.derived.answers...)
 	if !complete {
 		m.overran(rule)
 	}
@@ -82,22 +84,22 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 // answerAll lists the open instances in the current event's past, from fact oldest on. They will
 // all be settled, so no step needs a second visit. The past must have no spelled set.
 func (m *Monitor) answerAll(x *triggerIndex, oldest int) {
-	h, s := &m.history, &m.search
+	h := &m.history
 	if oldest >= len(h.facts) {
 		return
 	}
-	s.todo = append(s.todo[:0], m.current.links.steps...)
-	for len(s.todo) > 0 {
-		step := s.todo[len(s.todo)-1]
-		s.todo = s.todo[:len(s.todo)-1]
-		if step < h.facts[oldest].step || x.answered.has(int(step)) {
+	m.derived.todo = append(m.derived.todo[:0], m.history.LinksTo(len(m.history.facts)).Steps...)
+	for len(m.derived.todo) > 0 {
+		step := m.derived.todo[len(m.derived.todo)-1]
+		m.derived.todo = m.derived.todo[:len(m.derived.todo)-1]
+		if step < h.StepOf(oldest) || x.answered.Has(int(step)) {
 			continue
 		}
-		x.answered.add(int(step))
-		if i := x.open(&m.instances, int(h.steps[step].fact)); i != none {
-			s.answers = append(s.answers, i)
+		x.answered.Add(int(step))
+		if i := x.open(&m.instances, h.FactAt(step)); i != none {
+			m.derived.answers = append(m.derived.answers, i)
 		}
-		s.todo = append(s.todo, h.linksOf(step).steps...)
+		m.derived.todo = append(m.derived.todo, h.LinksOf(step).Steps...)
 	}
 }
 
@@ -107,24 +109,24 @@ func (m *Monitor) answerPassing(rule *rules.Rule) bool {
 	if rule.AnyOrder {
 		anchor = none
 	}
-	c, at := &s.spare, periodOf(m.answeredAt())
+	c, at := &m.derived.spare, periodOf(m.answeredAt())
 	x := m.openTriggers(c, rule, len(m.history.facts), anchor)
 	if m.worthJoining() {
-		m.join(c, s.plan.Levels[0].Checks, rule.When, rules.Trigger, 1)
+		m.search.Join(c, s.Plan().Levels[0].Checks, rule.When, rules.Trigger, 1)
 	}
 	for f, i := m.nextOpen(c, x, at); f != none; f, i = m.nextOpen(c, x, at) {
-		if s.exhausted() {
+		if s.Exhausted() {
 			return false
 		}
 		if m.tooLateFor(rule, i) || m.history.placeOf(f) == m.current.at { // a repeat may be the trigger itself
 			continue
 		}
-		m.pickFact(&s.trigger, rule.When, f)
-		switch check := m.failedCheck(0); {
+		s.Pick(rules.Trigger, rule.When, f)
+		switch check := m.search.FailedCheck(0); {
 		case check == nil:
-			s.answers = append(s.answers, i)
+			m.derived.answers = append(m.derived.answers, i)
 		case check.Levels == 0: // it fails whatever the answer
-			x.hopeless.add(f)
+			x.hopeless.Add(f)
 		case !slices.ContainsFunc(check.Args, func(a rules.Arg) bool { return a.Level == rules.Trigger }):
 			return true
 		}

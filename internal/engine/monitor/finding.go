@@ -60,22 +60,13 @@ func (o *outbox) takeFinding(trigger event.ID, outcome verdict.Outcome) (packed 
 // serviceOf names the service of a fact, or of the current event.
 func (m *Monitor) serviceOf(f int) string { return verdict.ServiceOf(m.idOf(f).Source) }
 
-// pickOf returns the event that the search has given to a term of plan.
-func (m *Monitor) pickOf(plan *rules.Plan, term *rules.Term) int {
-	level := 0
-	for plan.Levels[level].Term != term {
-		level++
-	}
-	return m.search.picks[level].fact
-}
-
 // blameMatch names the services of a match that a never rule forbids: those of its first and last events.
-func (m *Monitor) blameMatch(rule *rules.Rule, plan *rules.Plan) {
+func (m *Monitor) blameMatch(rule *rules.Rule) {
 	f, chains := &m.out.finding, rule.Pattern.Chains
-	f.From = m.serviceOf(m.pickOf(plan, chains[0][0].Term))
+	f.From = m.serviceOf(m.search.PickOf(chains[0][0].Term))
 	last := chains[len(chains)-1]
-	switch f.To = m.serviceOf(m.pickOf(plan, last[len(last)-1].Term)); {
-	case len(plan.Levels) == 1:
+	switch f.To = m.serviceOf(m.search.PickOf(last[len(last)-1].Term)); {
+	case len(m.search.Plan().Levels) == 1:
 		f.From = ""
 	case len(chains) > 1: // their events have no order
 		f.From, f.To = min(f.From, f.To), max(f.From, f.To)
@@ -93,22 +84,22 @@ func arrow(from, to string) string { return clip(from) + " -> " + clip(to) }
 // blameMissingLink finds the earliest arrow that a linkable match lacks.
 func (m *Monitor) blameMissingLink() {
 	s := &m.search
-	for i, level := range slices.Backward(s.plan.Levels) {
-		if from, to := s.picks[i].fact, s.factAt(level.Next); !m.happenedBefore(from, to) {
+	for i, level := range slices.Backward(s.Plan().Levels) {
+		if from, to := s.Picked(i), s.Picked(level.Next); !m.history.Before(from, to) {
 			m.blameUnlinked(from, to)
 			return
 		}
 	}
 }
 
-// blameArrow notes that the current event's past has events of two terms, and none of second follows one of first.
+// blameArrow notes that a trigger's past has events of two terms, and none of second follows one of first.
 // Of several pairs it names the services that sort first, so the order of arrival does not choose.
-func (m *Monitor) blameArrow(cause verdict.Cause, first, second *rules.Term) {
+func (m *Monitor) blameArrow(trigger int, cause verdict.Cause, first, second *rules.Term) {
 	m.out.blame(cause, arrow(first.Label, second.Label))
-	f, current := &m.out.finding, len(m.history.facts)
+	f := &m.out.finding
 	var firsts, seconds [maxBlamed]int
-	for _, a := range m.newestBefore(firsts[:0], first, current) {
-		anchor := current
+	for _, a := range m.newestBefore(firsts[:0], first, trigger) {
+		anchor := trigger
 		if cause == verdict.Reversed {
 			anchor = a
 		}
@@ -122,9 +113,9 @@ func (m *Monitor) blameArrow(cause verdict.Cause, first, second *rules.Term) {
 
 // newestBefore fills facts with the events of a term in an anchor's past.
 func (m *Monitor) newestBefore(facts []int, term *rules.Term, anchor int) []int {
-	c := &m.search.spare
-	m.open(c, m.matching(term, guardLayer, false), anchor, anchor, nil)
-	for f := m.next(c); f != none && len(facts) < cap(facts); f = m.next(c) {
+	c := &m.derived.spare
+	c.Open(&m.history.Graph, m.search.Possible(term), anchor, anchor, nil)
+	for f := c.Next(); f != none && len(facts) < cap(facts); f = c.Next() {
 		facts = append(facts, f)
 	}
 	return facts

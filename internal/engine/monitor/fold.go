@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -40,23 +43,23 @@ type arrival struct {
 	unsure, unstarted bool
 	givenCutOff       bool // a cut has made the Given in hand unknown
 	haze              haze
-	newHaze           bool    // it is not that of its source's previous event
-	steps             []int32 // the steps that give its past, with its source's previous one
-	links             links
+	newHaze           bool       // it is not that of its source's previous event
+	steps             []int32    // the steps that give its past, with its source's previous one
+	spelled           bitset.Set // that past, if it is stored in their place
 	values            []rules.Value
-	marks             []mark // for each role up to the last kept one
+	marks             []search.Mark // for each role up to the last kept one
 
 	// beside has the facts that it does not follow, if the key has roots.
-	beside set
+	beside bitset.Set
 	// A trigger is judged warily, and then perhaps again as if it were sure. See judgeTrigger.
-	wary, undecided, trusted bool
+	undecided, trusted bool
 
-	past, needed set         // scratch memory for dropImplied
-	read         set         // for findRead
-	encoded      []byte      // for writeWait
-	results      []byte      // for that and writeReady
-	opened       []instance  // for await
-	digits       [2][20]byte // and for stamp
+	past    bitset.Set  // scratch memory for isStray
+	read    bitset.Set  // for findRead
+	encoded []byte      // for writeWait
+	results []byte      // for that and writeReady
+	opened  []instance  // for await
+	digits  [2][20]byte // and for stamp
 }
 
 // recordOverhead is at least the size of a record without its names, values and edges.
@@ -155,17 +158,17 @@ func (m *Monitor) classify(e *event.Event) {
 	for _, role := range c.typ.Roles {
 		guard := rules.False
 		if !m.leavesOut(role.Rule) {
-			guard = m.search.evaluator.NextGuard(role.Term.Guard, attrs)
+			guard = m.work.Evaluator.NextGuard(role.Term.Guard, attrs)
 		}
 		c.guards = append(c.guards, guard)
 	}
-	m.search.evaluator.EndEvent()
-	m.search.visits += int64(len(c.guards))
+	m.work.Evaluator.EndEvent()
+	m.work.Visit(len(c.guards))
 	c.findRead(c.typ.Roles, true)
 	for slot, path := range c.typ.Paths {
 		var raw []byte
-		if c.read.has(slot) {
-			raw = m.search.evaluator.Extract(path, attrs)
+		if c.read.Has(slot) {
+			raw = m.work.Evaluator.Extract(path, attrs)
 		}
 		c.raw = append(c.raw, m.abridge(slot, raw))
 	}
@@ -182,10 +185,10 @@ func (c *arrival) findRead(roles []*rules.Role, recorded bool) {
 			continue
 		}
 		for _, slot := range role.Slots {
-			c.read.add(slot)
+			c.read.Add(slot)
 		}
 		for i := 0; recorded && i < len(role.Recorded); i++ {
-			c.read.add(role.Recorded[i])
+			c.read.Add(role.Recorded[i])
 		}
 	}
 }
@@ -201,8 +204,8 @@ func (c *arrival) size() int {
 
 // linksSize is at least the size of the event's links in its record, once it is ready.
 func (c *arrival) linksSize() int {
-	if c.links.spelled != nil {
-		return 8 * len(c.links.spelled)
+	if c.spelled != nil {
+		return 8 * len(c.spelled)
 	}
 	return 3 * len(c.steps)
 }
@@ -219,6 +222,24 @@ func (c *arrival) roles() []*rules.Role {
 	return c.typ.Roles
 }
 
+// gatherPast gives the graph the current event's past, from own, the step of its source's previous event,
+// and from its edges. It returns false if the past has a blind step.
+func (m *Monitor) gatherPast(own int32) bool {
+	c, h := &m.current, &m.history
+	known := h.steps[own].tag != blindStep
+	c.steps = c.steps[:0]
+	for _, edge := range c.edges {
+		i := h.stepAt(edge)
+		known = known && (!h.blind || h.steps[i].tag != blindStep)
+		if i != 0 && i != own {
+			c.steps = append(c.steps, i)
+		}
+	}
+	stored := h.Expect(own, c.steps, known)
+	c.steps, c.spelled = stored.Steps, stored.Spelled
+	return known
+}
+
 // admit checks and records the current event, which is ready.
 func (m *Monitor) admit() {
 	c, h := &m.current, &m.history
@@ -227,14 +248,13 @@ func (m *Monitor) admit() {
 	own := h.stepAt(place{c.at.source, c.at.seq - 1})
 	blind := !m.gatherPast(own)
 	m.weighHaze(own)
-	m.search.edges += int64(len(c.edges)) + h.filled/fillsPerEdge
-	h.filled %= fillsPerEdge
+	m.work.Visit(len(c.edges) * effort.Record)
 	isFact := !blind && settler{m}.raise()
 	if c.typ != nil && !blind {
 		m.doubtGuards()
 		c.values = c.values[:0]
 		for _, raw := range c.raw {
-			c.values = append(c.values, m.search.evaluator.Parse(raw))
+			c.values = append(c.values, m.work.Evaluator.Parse(raw))
 		}
 		isFact = m.worthKeeping(own, isFact)
 	}
@@ -258,7 +278,7 @@ func (m *Monitor) admit() {
 		m.passUnseen()
 		m.writeReady(c.kind(isFact))
 		settler{m}.noteRoot()
-		m.setPrecedents()
+		m.search.Recorded(h.sources[h.previous].last)
 		m.followUp()
 	}
 	if c.typ != nil && c.typ.Ends {
@@ -272,7 +292,7 @@ func (c *arrival) kind(isFact bool) byte {
 		return 0
 	}
 	for _, k := range c.marks {
-		if k != sureMark {
+		if k != search.SureMark {
 			return markedFact
 		}
 	}
@@ -314,7 +334,7 @@ func (m *Monitor) worthKeeping(own int32, needed bool) bool {
 	}
 	c.findRead(kept, false)
 	for slot := range c.raw {
-		if !c.read.has(slot) {
+		if !c.read.Has(slot) {
 			c.raw[slot] = nil
 		}
 	}
@@ -326,7 +346,7 @@ func (m *Monitor) worthKeeping(own int32, needed bool) bool {
 	for copies := 1; ; copies++ {
 		s := &m.history.steps[own]
 		switch {
-		case s.fact == none || !m.resembles(int(s.fact)):
+		case !s.isFact() || !m.resembles(m.history.FactAt(own)):
 			return true
 		case copies == enough:
 			return false
@@ -354,7 +374,7 @@ func (m *Monitor) resembles(f int) bool {
 		return false
 	}
 	for _, role := range m.format.keptOf(c.typ).Roles {
-		if m.markOf(f, role.Index).truth(guardLayer) != c.guards[role.Index] {
+		if m.markOf(f, role.Index).Truth(search.Guard) != c.guards[role.Index] {
 			return false
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -17,7 +18,7 @@ func (m *Monitor) Frontier() (events []event.ID) {
 	h := &m.history
 	m.findNames()
 	newestFirst := slices.SortedStableFunc(slices.Values(h.sources), func(a, b source) int { return cmp.Compare(b.last, a.last) })
-	reached := make([]row, (len(h.facts)+bandSize-1)/bandSize)
+	reached := make([]bitset.Row, (len(h.facts)+bitset.BandSize-1)/bitset.BandSize)
 	hasStart := false // a start need not be a fact
 	for _, s := range newestFirst {
 		if s.ready == 0 || strings.HasPrefix(s.name, forebears) {
@@ -28,16 +29,16 @@ func (m *Monitor) Frontier() (events []event.ID) {
 			hasStart, needed = true, true
 		}
 		for band := range reached {
-			id := h.rowAt(h.column(band, nil), s.last)
-			needed = needed || !reached[band].covers(&h.rows[id])
-			reached[band].include(&h.rows[id])
+			past := h.Through(s.last, band)
+			needed = needed || !reached[band].Covers(&past)
+			reached[band].Include(&past)
 		}
 		if needed || len(events) == 0 {
 			events = append(events, event.ID{Source: strings.Clone(s.name), Seq: s.ready})
 		}
 	}
 	for f := range h.facts {
-		if !set(reached[f/bandSize][:]).has(f % bandSize) {
+		if !bitset.Set(reached[f/bitset.BandSize][:]).Has(f % bitset.BandSize) {
 			events = append(events, event.Lost)
 			break
 		}

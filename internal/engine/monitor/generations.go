@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
 )
@@ -28,7 +29,7 @@ func (m *Monitor) earlierGenerations(edges []place, name string) []place {
 	if edges = h.earlierGenerations(edges, name); m.waiting.count == 0 {
 		return edges
 	}
-	var implied set
+	var implied bitset.Set
 	for _, generation := range edges[named:] {
 		i := m.waiting.find(place{generation.source, 1})
 		if i == none {
@@ -37,11 +38,11 @@ func (m *Monitor) earlierGenerations(edges []place, name string) []place {
 		its := m.waiting.waiters[i].edges
 		for edge, ok := its.next(m); ok; edge, ok = its.next(m) {
 			if s := &h.sources[edge.source]; edge.seq >= s.top && isEarlier(s.name, h.sources[generation.source].name) {
-				implied.add(edge.source)
+				implied.Add(edge.source)
 			}
 		}
 	}
-	needed := slices.DeleteFunc(edges[named:], func(edge place) bool { return implied.has(edge.source) })
+	needed := slices.DeleteFunc(edges[named:], func(edge place) bool { return implied.Has(edge.source) })
 	return edges[:named+len(needed)]
 }
 

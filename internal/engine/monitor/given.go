@@ -11,9 +11,10 @@ func (m *Monitor) weighGiven(trigger *rules.Role) rules.Truth {
 	if given == nil {
 		return rules.True
 	}
-	found, _ := m.matchBefore(trigger, given)
-	c.givenCutOff = !m.search.exhausted() && m.cutSpoilsSearch(trigger, given, found)
-	if m.search.exhausted() || c.givenCutOff || m.isUnsureFor(given) && given.MorePastMaySpoil() || found == rules.False && m.mayLackPast(given) {
+	m.allowSearch(given)
+	found := m.search.Before(trigger.Term, given)
+	c.givenCutOff = !m.work.Exhausted() && m.cutSpoilsSearch(trigger, given, found)
+	if m.work.Exhausted() || c.givenCutOff || m.isUnsureFor(given) && given.MorePastMaySpoil() || found == rules.False && m.mayLackPast(given) {
 		return rules.Unknown
 	}
 	return found
@@ -25,7 +26,7 @@ const UnknownGiven = "no match of given is sure: a guard or where"
 // giveUnknownGiven gives the verdict of a trigger for which weighGiven has just said Unknown.
 func (m *Monitor) giveUnknownGiven(rule *rules.Rule) {
 	switch id := m.current.id; {
-	case m.search.exhausted():
+	case m.work.Exhausted():
 		m.out.say(m.overran(rule))
 		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
 	case m.mayLackPast(rule.Given):

@@ -3,6 +3,7 @@ package monitor
 import (
 	"slices"
 
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -14,7 +15,7 @@ type allowance struct {
 	events, bytes, pieceBytes int
 	// sources bounds those that they name, and begun those among them with ready events, each of which costs a cut a port.
 	sources, begun int
-	named          set
+	named          bitset.Set
 }
 
 func (m *Monitor) usualAllowance() allowance {
@@ -25,10 +26,10 @@ func (m *Monitor) usualAllowance() allowance {
 }
 
 func (a *allowance) name(h *history, source int) {
-	if a.named.has(source) {
+	if a.named.Has(source) {
 		return
 	}
-	a.named.add(source)
+	a.named.Add(source)
 	if a.sources--; h.sources[source].ready > 0 {
 		a.begun--
 	}
@@ -53,12 +54,12 @@ func (m *Monitor) makeRoom() bool {
 
 // giveUpBeyond gives up the oldest closed waiters and notices that an allowance has no room for, and reports whether there were any.
 func (m *Monitor) giveUpBeyond(a allowance) bool {
-	if m.search.abandoned { // which may have left a cut half made
+	if m.work.Abandoned() { // which may have left a cut half made
 		return false
 	}
 	w, before := &m.waiting, m.waiting.size()
 	m.findDoomed(false)
-	if kept := m.oldestWithin(a); !m.search.stopped() && !m.Lacks() {
+	if kept := m.oldestWithin(a); !m.work.Stopped() && !m.Lacks() {
 		m.giveUpWaiters(kept)
 		m.giveUpNotices(a)
 	}
@@ -85,14 +86,14 @@ func (m *Monitor) oldestWithin(a allowance) int {
 		}
 		a.events, a.bytes = a.events-1, a.bytes-w.size()
 		for _, number := range m.piecesOf(&w) {
-			if at := m.pieces.find(number); at != none {
-				a.pieceBytes -= m.pieces.list[at].size
+			if p, found := m.pieces.Find(number); found {
+				a.pieceBytes -= p.Size
 			}
 		}
 		for named, ok := w.at, true; ok; named, ok = w.edges.next(m) {
 			a.name(&m.history, named.source)
 		}
-		if a.overdrawn() || m.search.stopped() {
+		if a.overdrawn() || m.work.Stopped() {
 			return i + 1
 		}
 	}

@@ -7,7 +7,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -121,7 +123,7 @@ func (m *Monitor) hazeOf(f int) haze {
 	if f == len(m.history.facts) {
 		return m.current.haze
 	}
-	return m.history.hazeOf(m.history.facts[f].step)
+	return m.history.hazeOf(m.history.StepOf(f))
 }
 
 func (m *Monitor) isHazy(rule *rules.Rule, f int) bool { return m.hazeOf(f).shares().has(rule) }
@@ -162,19 +164,19 @@ func doorOf(b []byte) uint64 { return xxhash.Sum64(b)>>8 | 1 }
 func (m *Monitor) uncovered(b blur) (shares shareSet) {
 	current := len(m.history.facts)
 	if b.cover != wholeCut {
-		if b.cover != lostPast && m.happenedBefore(int(b.cover), current) {
+		if b.cover != lostPast && m.history.Before(int(b.cover), current) {
 			return 0
 		}
 		return b.shares
 	}
 	owners := m.ownersOfFacts(m.cut.facts)
-	for band := (m.cut.facts - 1) / bandSize; band >= 0 && shares != b.shares; band-- {
-		var unseen row
-		m.pastOf(&unseen, current, band)
+	for band := (m.cut.facts - 1) / bitset.BandSize; band >= 0 && shares != b.shares; band-- {
+		var unseen bitset.Row
+		m.history.PastOf(&unseen, current, band)
 		for i, word := range unseen {
-			unseen[i] = bitsBelow(band*bandBlocks+i, m.cut.facts) &^ word
+			unseen[i] = bitset.BitsBelow(band*bitset.BandBlocks+i, m.cut.facts) &^ word
 		}
-		if m.flags&wasBlind != 0 && unseen != (row{}) { // any zone may follow events that were not recorded
+		if m.flags&wasBlind != 0 && unseen != (bitset.Row{}) { // any zone may follow events that were not recorded
 			return b.shares
 		}
 		shares |= owners.ofAny(&unseen, band, b.shares&^shares)
@@ -203,11 +205,11 @@ func (m *Monitor) lossesOf(rule *rules.Rule) []loss {
 
 // anyLoss reports whether a subject has a loss of some kinds that passes a test, and lies in any window of the search's trigger.
 func (m *Monitor) anyLoss(rule *rules.Rule, kinds lossKind, test func(loss) bool) bool {
-	losses, start := m.lossesOf(rule), dawn
+	losses, start := m.lossesOf(rule), search.Dawn
 	if len(losses) > 0 && rule.Scoped() && rule.Window != nil {
-		start, _ = m.windowStart(rule)
+		start, _ = m.search.WindowStart(rule)
 	}
-	m.search.visits += int64(len(losses))
+	m.work.Visit(len(losses))
 	return slices.ContainsFunc(losses, func(l loss) bool { return l.kind&kinds != 0 && !l.latest.Before(start) && test(l) })
 }
 
@@ -215,9 +217,7 @@ func anywhere(loss) bool { return true }
 
 // newestInPast returns the newest sure member of a term in the past of a fact or the current event, or none.
 func (m *Monitor) newestInPast(term *rules.Term, f int) int {
-	c := &m.search.spare
-	m.open(c, m.matching(term, guardLayer, true), f, f, nil)
-	return m.next(c)
+	return m.search.NewestBefore(f, m.search.Sure(term), nil)
 }
 
 // seesLoss reports whether facts that the current event, a trigger, would see have been given up.
@@ -228,19 +228,19 @@ func (m *Monitor) seesLoss(rule *rules.Rule) bool {
 // lossInSight is that for some kinds of loss, and any trigger.
 func (m *Monitor) lossInSight(rule *rules.Rule, kinds lossKind, trigger int) bool {
 	return m.anyLoss(rule, kinds, func(l loss) bool {
-		if !m.seesZone(l.fact, trigger) || l.marker > 0 && m.happenedBefore(l.marker-1, trigger) {
+		if !m.seesZone(l.fact, trigger) || l.marker > 0 && m.history.Before(l.marker-1, trigger) {
 			return false
 		}
 		if rule.Since == nil {
 			return true
 		}
 		marker := m.newestInPast(rule.Since, trigger)
-		return m.isOld(marker) || !m.happenedBefore(l.fact, marker)
+		return m.isOld(marker) || !m.history.Before(l.fact, marker)
 	})
 }
 
 // seesZone reports whether a port or a recent event has the zone of a witness in its past.
-func (m *Monitor) seesZone(witness, f int) bool { return witness == f || m.happenedBefore(witness, f) }
+func (m *Monitor) seesZone(witness, f int) bool { return witness == f || m.history.Before(witness, f) }
 
 // mayFollowUnrecorded reports whether the current event's haze may hide events that a full monitor did not record. Any blur may, since zones follow those too.
 func (m *Monitor) mayFollowUnrecorded(rule *rules.Rule) bool {
@@ -253,16 +253,16 @@ func (m *Monitor) mayFollowMore(rule *rules.Rule) bool {
 	if !m.isHazy(rule, current) {
 		return false
 	}
-	return m.mayFollowUnrecorded(rule) || slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return !m.happenedBefore(l.fact, current) }) ||
+	return m.mayFollowUnrecorded(rule) || slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return !m.history.Before(l.fact, current) }) ||
 		slices.ContainsFunc(append(rule.Demanded(), rule.Since), func(term *rules.Term) bool { return term != nil && m.lacksOldMember(term, false) })
 }
 
 // lacksOldMember reports whether a term has an old one that is not known to lie in the current event's past.
 func (m *Monitor) lacksOldMember(term *rules.Term, sure bool) bool {
-	c := &m.search.spare
-	m.openUnlinked(c, m.matching(term, guardLayer, sure))
-	c.limit = min(c.limit, m.cut.facts)
-	return m.next(c) != none
+	c := &m.derived.spare
+	c.OpenBeside(&m.history.Graph, m.search.Matching(term, search.Guard, sure))
+	c.Below(m.cut.facts)
+	return c.Next() != none
 }
 
 // shields reports whether the current event's past has a sure member of a term that follows all which its haze may hide. term may be nil.
@@ -280,31 +280,31 @@ func (m *Monitor) shields(rule *rules.Rule, term *rules.Term) bool {
 
 // clarity has the facts below seen that are not hazy for a rule.
 type clarity struct {
-	clear   set
+	clear   bitset.Set
 	seen    int
 	anyHazy bool
 }
 
 // hasHazy reports whether the past of a fact, or of the current event, has a hazy member of a term that is newer than some fact.
 func (m *Monitor) hasHazy(rule *rules.Rule, term *rules.Term, above, anchor int) bool {
-	s := &m.search
 	if !m.history.hazy.has(rule) {
 		return false
 	}
-	x := &s.notesOn(term, guardLayer, false).clarity
+	x := &m.notesOn(rule).clarity
 	for ; x.seen < len(m.history.facts); x.seen++ {
 		if m.isHazy(rule, x.seen) {
 			x.anyHazy = true
 		} else {
-			x.clear.add(x.seen)
+			x.clear.Add(x.seen)
 		}
 	}
 	if !x.anyHazy {
 		return false
 	}
-	m.open(&s.spare, m.matching(term, guardLayer, false), anchor, anchor, nil)
-	s.spare.skip, s.spare.walks = x.clear, 0
-	return m.next(&s.spare) > above
+	m.derived.spare.Open(&m.history.Graph, m.search.Possible(term), anchor, anchor, nil)
+	m.derived.spare.Skip(x.clear)
+	m.derived.spare.NoWalks()
+	return m.derived.spare.Next() > above
 }
 
 // cutInSight reports whether the search's trigger may see any old event.
@@ -318,16 +318,16 @@ func (m *Monitor) cutInSight(rule *rules.Rule) bool {
 	if !m.history.hazy.has(rule) || m.anyLoss(rule, allLosses, anywhere) {
 		return true
 	}
-	start, _ := m.windowStart(rule)
+	start, _ := m.search.WindowStart(rule)
 	return slices.ContainsFunc(rule.Demanded(), func(term *rules.Term) bool {
-		t := m.timelineOf(term)
-		return len(t.untimed) > 0 || !t.latest[(m.cut.facts-1)>>6].Before(start)
+		t := m.search.TimelineOf(term)
+		return t.MayReach(start, m.cut.facts)
 	})
 }
 
 // cutSpoilsSearch reports whether the whole history might not give what a search of the current event's past has just found.
 func (m *Monitor) cutSpoilsSearch(trigger *rules.Role, rule *rules.Rule, found rules.Truth) bool {
-	if m.search.trigger = m.pickCurrent(trigger); !m.cutInSight(rule) {
+	if m.search.Pick(rules.Trigger, trigger.Term, len(m.history.facts)); !m.cutInSight(rule) {
 		return false
 	}
 	if found == rules.True {
@@ -344,7 +344,7 @@ func (m *Monitor) cutSpoilsSearch(trigger *rules.Role, rule *rules.Rule, found r
 	hazy, current := false, len(m.history.facts)
 	for _, chain := range rule.Pattern.Chains {
 		for _, step := range chain {
-			if !m.history.hazy.has(rule) || !more && !m.hasEvent(step.Term, guardLayer) {
+			if !m.history.hazy.has(rule) || !more && !m.hasEvent(current, step.Term, search.Guard) {
 				return false
 			}
 			hazy = hazy || step.Term.UsesPast && m.hasHazy(rule, step.Term, none, current) ||
@@ -360,18 +360,18 @@ func (m *Monitor) cutSpoilsMatch(rule *rules.Rule) bool {
 	mayIntervene := func(term *rules.Term, from, to int) bool {
 		return m.hasHazy(rule, term, from, to) || m.isHazy(rule, to) && (to < len(m.history.facts) || m.mayFollowMore(rule))
 	}
-	for i := range s.plan.Levels {
-		level, f, next := &s.plan.Levels[i], s.picks[i].fact, s.trigger.fact
+	for i := range s.Plan().Levels {
+		level, f, next := &s.Plan().Levels[i], s.Picked(i), s.Trigger()
 		if !m.isOld(f) {
 			continue
 		}
 		if level.Next != rules.None {
-			next = s.picks[level.Next].fact
+			next = s.Picked(level.Next)
 		}
 		not := rule.Pattern.NotAfter(level.Term)
 		if not != nil && (mayIntervene(not, f, next) || rule.Window != nil && m.anyLoss(rule, lostMatches, anywhere)) ||
-			rule.Since != nil && mayIntervene(rule.Since, f, s.trigger.fact) ||
-			s.plan.Concurrent && m.isHazy(rule, s.picks[1-i].fact) {
+			rule.Since != nil && mayIntervene(rule.Since, f, s.Trigger()) ||
+			s.Plan().Concurrent && m.isHazy(rule, s.Picked(1-i)) {
 			return true
 		}
 	}
@@ -384,7 +384,7 @@ func (m *Monitor) cutSpoilsTotals(rule *rules.Rule, truth rules.Truth) bool {
 		return false
 	}
 	more := m.mayFollowMore(rule)
-	if rule.Since != nil && m.isOld(m.search.oldestTotalled) && (more || m.hasHazy(rule, rule.Since, m.search.oldestTotalled, len(m.history.facts))) {
+	if rule.Since != nil && m.isOld(m.search.OldestTotalled()) && (more || m.hasHazy(rule, rule.Since, m.search.OldestTotalled(), len(m.history.facts))) {
 		return true
 	}
 	return !rule.Assertion.Stands(truth) && (more && !m.shields(rule, rule.Since) || m.seesLoss(rule))
@@ -405,8 +405,8 @@ func (m *Monitor) noteCutOff(role *rules.Role) {
 	case role.Use == rules.AsStep && m.tracks(rule):
 		missed = role.Term.UsesPast && m.mayFollowMore(rule) || m.mayMissUnlinkedTrigger(rule)
 	case role.Use == rules.AsTrigger && m.tracks(rule) && rule.Kind == rules.Forbid:
-		m.search.trigger = m.pickCurrent(role)
-		unlinked := func(term *rules.Term) bool { return m.newestUnlinked(m.matching(term, guardLayer, true)) != none }
+		m.search.Pick(rules.Trigger, role.Term, len(m.history.facts))
+		unlinked := func(term *rules.Term) bool { return m.search.NewestBeside(m.search.Sure(term)) != none }
 		missed = m.lostBeside(rule) || len(rule.Plans[0].Levels) > 1 && m.anyLoss(rule, lostMatches, anywhere) && slices.ContainsFunc(rule.Demanded(), unlinked)
 	}
 	if missed {
@@ -416,13 +416,13 @@ func (m *Monitor) noteCutOff(role *rules.Role) {
 
 // lostBeside reports whether facts that are not in the past of the search's trigger have been given up.
 func (m *Monitor) lostBeside(rule *rules.Rule) bool {
-	return m.anyLoss(rule, lostMatches|lostUnlinked, func(l loss) bool { return !m.happenedBefore(l.fact, m.search.trigger.fact) })
+	return m.anyLoss(rule, lostMatches|lostUnlinked, func(l loss) bool { return !m.history.Before(l.fact, m.search.Trigger()) })
 }
 
 // mayMissUnlinkedTrigger reports whether the current event may end a match beside a trigger, which a cut has hidden.
 func (m *Monitor) mayMissUnlinkedTrigger(rule *rules.Rule) bool {
 	s, current := &m.search, len(m.history.facts)
-	if slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return l.kind&lostTriggers != 0 && !m.happenedBefore(l.fact, current) }) {
+	if slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return l.kind&lostTriggers != 0 && !m.history.Before(l.fact, current) }) {
 		return true
 	}
 	if len(rule.Plans[0].Levels) == 1 {
@@ -431,9 +431,9 @@ func (m *Monitor) mayMissUnlinkedTrigger(rule *rules.Rule) bool {
 	if m.lacksOldMember(rule.When, true) {
 		return true
 	}
-	m.openUnlinked(&s.triggers, m.matching(rule.When, guardLayer, true))
-	for t := m.next(&s.triggers); t != none && len(m.lossesOf(rule)) > 0 && !s.stopped(); t = m.next(&s.triggers) {
-		if m.pickFact(&s.trigger, rule.When, t); m.lostBeside(rule) || m.anyLoss(rule, lostMatches, anywhere) {
+	m.derived.triggers.OpenBeside(&m.history.Graph, m.search.Sure(rule.When))
+	for t := m.derived.triggers.Next(); t != none && len(m.lossesOf(rule)) > 0 && !s.Stopped(); t = m.derived.triggers.Next() {
+		if s.Pick(rules.Trigger, rule.When, t); m.lostBeside(rule) || m.anyLoss(rule, lostMatches, anywhere) {
 			return true
 		}
 	}
@@ -447,7 +447,7 @@ func (m *Monitor) mayBeLinked(rule *rules.Rule, a, b int) bool {
 
 // cutSpoilsMatchBeside is cutSpoilsMatch for a match beside the search's trigger.
 func (m *Monitor) cutSpoilsMatchBeside(rule *rules.Rule) bool {
-	t := m.search.trigger.fact
-	return m.cut.facts > 0 && (slices.ContainsFunc(m.search.picks, func(p pick) bool { return m.mayBeLinked(rule, p.fact, t) || m.isOld(max(p.fact, t)) }) ||
+	t := m.search.Trigger()
+	return m.cut.facts > 0 && (m.search.AnyPicked(func(f int) bool { return m.mayBeLinked(rule, f, t) || m.isOld(max(f, t)) }) ||
 		m.cutSpoilsMatch(rule))
 }

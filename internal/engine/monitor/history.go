@@ -3,6 +3,10 @@ package monitor
 import (
 	"sort"
 
+	"rove.example/rove/internal/base/lists"
+	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/effort"
+	"rove.example/rove/internal/engine/order"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -18,21 +22,15 @@ type place struct {
 // span is a range of the log.
 type span struct{ start, end uint32 }
 
-// history is what a monitor knows about its ready events.
-//
-// A fact is a ready event that a rule can still use. All that matters about any ready event is
-// the set of facts at or before it, and a step is an event where that set differs from the one
-// of its source's previous event, or may do so. Events between steps cost nothing. Steps and facts are numbered
-// as they became ready, so everything in an event's past has a lower number.
+// history is what a monitor knows about its ready events. Its steps and facts are those of the graph, with what the log says of them.
+// Events between steps cost nothing.
 type history struct {
+	order.Graph
 	sources []source
 	steps   []step // step 0 has the empty set and comes before every source
 	facts   []fact
-	parents []int32       // the links of most steps
-	words   []uint64      // those of steps whose past is spelled out
-	recent  []digest      // in order of arrival
-	filed   uint64        // how many events had arrived when the last one did whose digest is in a piece
-	strands []strandPlace // for each step, as far as they have been asked for
+	recent  []digest // in order of arrival
+	filed   uint64   // how many events had arrived when the last one did whose digest is in a piece
 	hazes   []haze
 	hazy    shareSet // the shares of those
 	blind   bool     // some step is
@@ -45,13 +43,9 @@ type history struct {
 	stepsOf [][]int32
 	listed  int
 
-	// reach holds the steps' sets, as far as they have been asked for. All of them would take
-	// area words. filled counts the rows of all tables that have been worked out lately.
-	reach  table
-	rows   rowPool
-	area   int
-	filled int64
-	walk   walk
+	// area is how many words the steps' sets would take.
+	area    int
+	spelled bitset.Set // scratch memory
 
 	// apartNames lists the sources whose names are pieces. The first named of them have their names.
 	apartNames []apartName
@@ -81,15 +75,10 @@ type source struct {
 }
 
 type step struct {
-	seq uint64
-	// word has the facts that lie at or before the step, unless the history is large.
-	word   uint64
+	seq    uint64
 	source int32
-	fact   int32
-	facts  int32 // how many there are up to this step
 	// previous is the source's step before this one.
 	previous int32
-	links    span // in history.parents or history.words
 	tag      byte
 	// detached says that it is old, and is not among its source's steps. Nothing can name it.
 	detached bool
@@ -98,13 +87,12 @@ type step struct {
 }
 
 type fact struct {
-	step int32
-	typ  int32
+	typ int32
 	// marks and values are offsets in the log. marks is 0 if all are sure.
 	marks, values uint32
 	// marksPiece is the piece that has the marks, counting from 1, or 0.
 	marksPiece int32
-	// parsed is the place of the values in search.values, counting from 1, or 0.
+	// parsed is the place of the values in derived.values, counting from 1, or 0.
 	parsed int32
 }
 
@@ -114,16 +102,13 @@ const (
 	manyScans   = 16
 )
 
-func (h *history) reset() {
-	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
-	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
+func (h *history) reset(work *effort.Meter) {
+	h.Reset(work)
+	h.sources, h.facts, h.recent, h.area = h.sources[:0], h.facts[:0], h.recent[:0], 0
 	h.apartNames, h.named, h.filed = h.apartNames[:0], 0, 0
 	h.stepsOf, h.listed, h.blind, h.unsure = h.stepsOf[:0], 1, false, false
 	h.hazes, h.hazy, h.lapses = h.hazes[:0], 0, nil
-	h.reach.empty()
-	h.rows.reset()
-	h.walk.reset()
-	h.steps = append(h.steps[:0], step{fact: none})
+	h.steps = append(h.steps[:0], step{})
 	h.previous, h.byName, h.scans, h.byProcess, h.grouped = none, nil, 0, nil, 0
 }
 
@@ -172,7 +157,7 @@ func (h *history) stepAt(at place) int32 {
 	}
 	from := &h.sources[at.source]
 	i := from.last
-	if at.seq < from.ready && h.large() {
+	if at.seq < from.ready && h.Large() {
 		return h.searchSteps(at)
 	}
 	for at.seq < from.ready && h.steps[i].seq > at.seq {
@@ -183,7 +168,7 @@ func (h *history) stepAt(at place) int32 {
 
 // searchSteps is stepAt for a source that may have many steps.
 func (h *history) searchSteps(at place) int32 {
-	for h.stepsOf = withList(h.stepsOf, len(h.sources)-1); h.listed < len(h.steps); h.listed++ {
+	for h.stepsOf = lists.Extend(h.stepsOf, len(h.sources)-1); h.listed < len(h.steps); h.listed++ {
 		if s := &h.steps[h.listed]; !s.detached {
 			h.stepsOf[s.source] = append(h.stepsOf[s.source], int32(h.listed))
 		}
@@ -199,9 +184,6 @@ func (h *history) searchSteps(at place) int32 {
 	return list[n-1]
 }
 
-// large reports whether the facts take more than one block, which makes indexes worth their cost.
-func (h *history) large() bool { return len(h.facts) > blockSize }
-
 func (h *history) id(at place) event.ID {
 	name := h.sources[at.source].name
 	if name == "" {
@@ -213,48 +195,36 @@ func (h *history) id(at place) event.ID {
 func (h *history) factID(f int) event.ID { return h.id(h.placeOf(f)) }
 
 func (h *history) placeOf(f int) place {
-	s := &h.steps[h.facts[f].step]
+	s := &h.steps[h.StepOf(f)]
 	return place{int(s.source), s.seq}
 }
 
 // addStep makes the latest ready event of source a step. If its links are steps, they are
-// so far only the source's step before it, and addParent adds more.
+// so far only the source's step before it, and AddParent adds more.
 func (h *history) addStep(source int, tag byte) *step {
 	from := &h.sources[source]
 	h.steps = append(h.steps, step{})
 	s := &h.steps[len(h.steps)-1]
-	s.seq, s.source, s.fact, s.facts, s.tag = from.ready, int32(source), none, int32(len(h.facts)), tag
+	s.seq, s.source, s.tag = from.ready, int32(source), tag
 	s.previous, from.last = from.last, int32(len(h.steps)-1)
-	if tag == blindStep {
+	if h.AddStep(); tag == blindStep {
 		h.blind = true
 		return s
 	}
-	h.area += blocksFor(len(h.facts) + 1)
+	h.area += bitset.BlocksFor(len(h.facts) + 1)
 	if tag&edgeBits != spelledSet {
-		s.links = span{uint32(len(h.parents)), uint32(len(h.parents))}
-		h.addParent(s, int(s.previous))
+		h.AddParent(s.previous)
 	}
 	return s
 }
 
-// addFact makes s, the latest step, a fact.
-func (h *history) addFact(s *step, f fact) {
-	f.step, s.fact = int32(len(h.steps)-1), s.facts
-	s.facts, s.word = s.facts+1, s.word|bitIn(0, int(s.fact))
+// addFact makes the latest step a fact.
+func (h *history) addFact(f fact) {
+	h.AddFact()
 	h.facts = append(h.facts, f)
 }
 
-// addParent makes s, the latest step, follow another.
-func (h *history) addParent(s *step, parent int) {
-	if parent == 0 {
-		return
-	}
-	h.parents = append(h.parents, int32(parent))
-	s.links.end++
-	if !h.large() {
-		s.word |= h.steps[parent].word
-	}
-}
+func (s *step) isFact() bool { return s.tag&factBits == sureFact || s.tag&factBits == markedFact }
 
 // full reports whether another step would pass a limit.
 func (h *history) full() bool { return len(h.steps) >= h.room*maxSteps || h.area >= h.room*maxWords }

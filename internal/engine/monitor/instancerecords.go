@@ -49,7 +49,7 @@ func (m *Monitor) compactInstances() {
 		g := &s.groups[k]
 		open = open[:0]
 		for i := g.first; i < g.end(); i++ {
-			if !s.settled.has(i) {
+			if !s.settled.Has(i) {
 				open = append(open, m.instanceIn(g, i))
 			}
 		}
@@ -143,5 +143,5 @@ func (m *Monitor) addGroup(list ruleList, fact int, start time.Duration) {
 	if !g.triggered.IsZero() || g.stated != 0 {
 		g.soonest = 0
 	}
-	m.timers.push(m.timerOf(g, g.first+g.soonest))
+	m.timers.Push(m.timerOf(g, g.first+g.soonest))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
 )
 
@@ -55,10 +56,10 @@ type instances struct {
 	// size counts the instances, and count those that are open. None of those lies before first.
 	size, count, first int
 	// An instance that is answered and not settled has what it waited for, and its verdict is among answers.
-	settled, answered set
+	settled, answered bitset.Set
 	answers           answerQueue
-	decided           set        // the rules whose instance with no trigger has its verdict
-	withdrawn         set        // the rules for which the state lacks events
+	decided           bitset.Set // the rules whose instance with no trigger has its verdict
+	withdrawn         bitset.Set // the rules for which the state lacks events
 	doubts            []int      // the instances with no fact
 	late              []lateFact // by fact
 	revised           int        // how often the arrival of one of those has changed
@@ -81,25 +82,25 @@ func (s *instances) reset() {
 }
 
 func (s *instances) settle(i int) {
-	if !s.settled.has(i) {
-		s.settled.add(i)
+	if !s.settled.Has(i) {
+		s.settled.Add(i)
 		s.count--
 	}
 	if s.count == 0 {
 		s.mostEarly = 0
 	}
-	for s.settled.has(s.first) {
+	for s.settled.Has(s.first) {
 		s.first++
 	}
 }
 
 // awaits reports whether an instance is open and has no answer.
-func (s *instances) awaits(i int) bool { return !s.settled.has(i) && !s.answered.has(i) }
+func (s *instances) awaits(i int) bool { return !s.settled.Has(i) && !s.answered.Has(i) }
 
 // doubt returns the open instance of a never rule, or none.
 func (s *instances) doubt(rule *rules.Rule) int {
 	for _, i := range s.doubts {
-		if !s.settled.has(i) && int(s.groupOf(i).rules[0]) == rule.Index {
+		if !s.settled.Has(i) && int(s.groupOf(i).rules[0]) == rule.Index {
 			return i
 		}
 	}
@@ -119,7 +120,7 @@ func (s *instances) openFrom(from int) iter.Seq2[int, *instanceGroup] {
 		for k := s.groupAt(from); k < len(s.groups); k++ {
 			g := &s.groups[k]
 			for i := max(from, g.first); i < g.end(); i++ {
-				if !s.settled.has(i) && !yield(i, g) {
+				if !s.settled.Has(i) && !yield(i, g) {
 					return
 				}
 			}
@@ -173,6 +174,6 @@ func (m *Monitor) renewTimer(last timer) {
 		}
 	}
 	if t.at != 0 {
-		m.timers.push(t)
+		m.timers.Push(t)
 	}
 }

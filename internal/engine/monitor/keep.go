@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 )
 
 // A cut keeps an old fact only for the terms that need it, and the fact no longer matches any other.
@@ -50,7 +53,7 @@ type lossKey struct{ subject, zone, markerZone int }
 func (c *cutter) lose(subject int, l loss) {
 	key := lossKey{subject, int(c.zoneOf[l.fact]), none}
 	if l.marker > 0 {
-		if key.markerZone = int(c.zoneOf[l.marker-1]); c.forest.within(c.zones[key.zone].ports, c.zones[key.markerZone].ports) {
+		if key.markerZone = int(c.zoneOf[l.marker-1]); c.forest.Within(c.zones[key.zone].ports, c.zones[key.markerZone].ports) {
 			key.markerZone, l.kind = none, lostUnlinked
 		}
 	}
@@ -69,7 +72,7 @@ func (c *cutter) loseMember(rule *rules.Rule, term *rules.Term, f int, kind loss
 		l.marker = c.markerAfter(f, c.markersOf(rule))
 	}
 	if term.By != nil {
-		l.latest = c.timelineOf(term).timeOr(f, doomsday)
+		l.latest = c.search.TimelineOf(term).TimeOr(f, doomsday)
 	}
 	if rule.AnyOrder {
 		l.latest = doomsday
@@ -84,34 +87,28 @@ func (c *cutter) loseMember(rule *rules.Rule, term *rules.Term, f int, kind loss
 	c.lose(c.subjectOf(rule), l)
 }
 
-// standIn says what a fact adds to a total in place of others: a subtotal, or else so many copies of itself.
-type standIn struct {
-	copies   int
-	subtotal rules.Subtotal
-}
-
 // oldMembers returns a new set of the old facts that may match a term, or surely do.
-func (c *cutter) oldMembers(term *rules.Term, sure bool) set {
-	members := make(set, blocksFor(c.facts))
-	copy(members, c.matching(term, guardLayer, sure).facts)
-	for f := range members.members() {
-		if !c.owners.factsOf(shareOf(term.Role(c.typeOf(f)).Rule)).has(f) { // see repeats
-			members.drop(f)
+func (c *cutter) oldMembers(term *rules.Term, sure bool) bitset.Set {
+	members := make(bitset.Set, bitset.BlocksFor(c.facts))
+	copy(members, c.search.Matching(term, search.Guard, sure).Facts())
+	for f := range members.Members() {
+		if !c.owners.factsOf(shareOf(term.Role(c.typeOf(f)).Rule)).Has(f) { // see repeats
+			members.Drop(f)
 		}
 	}
 	if last := len(members) - 1; last >= 0 {
-		members[last] &= bitsBelow(last, c.facts)
+		members[last] &= bitset.BitsBelow(last, c.facts)
 	}
 	return members
 }
 
 func (c *cutter) keepFacts() {
-	c.kept, c.standIns, c.losses = make([]set, c.rules.Terms), map[member]standIn{}, map[lossKey]loss{}
+	c.kept, c.standIns, c.losses = make([]bitset.Set, c.rules.Terms), map[member]search.StandIn{}, map[lossKey]loss{}
 	c.doubted, c.lavish = make([]doubts, len(c.rules.Rules)), 0
 	copy(c.doubted, c.cut.doubted)
 	for i, g := range c.instances.openFrom(c.instances.first) {
 		if g.fact != none && int(g.fact) < c.facts {
-			c.kept[c.rules.Rules[g.rules[i-g.first]].When.Index].add(int(g.fact))
+			c.kept[c.rules.Rules[g.rules[i-g.first]].When.Index].Add(int(g.fact))
 		}
 	}
 	var subjects []*rules.Rule
@@ -133,7 +130,7 @@ func (c *cutter) keepFacts() {
 		c.keepTracked(rule)
 	}
 	for _, facts := range c.kept {
-		for f := range facts.members() {
+		for f := range facts.Members() {
 			c.zones[c.zoneOf[f]].witness = f
 		}
 	}
@@ -166,9 +163,9 @@ func (c *cutter) carryLosses(rule *rules.Rule) {
 	if c.markersOf(rule) != nil {
 		// Only one that was not old then follows all of a zone if it follows its witness.
 		markers = c.blockingBy(rule.Since, nil)
-		markers.members.removeBelow(c.cut.facts)
+		markers.members.RemoveBelow(c.cut.facts)
 	}
-	loose := rule.Unlinked && c.hasLooseArrow(rule)
+	loose := rule.Unlinked && c.search.HasLooseArrow(rule)
 	for _, l := range c.lossesOf(rule) {
 		if loose && l.kind&lostLinked != 0 { // the facts that show it may go now
 			l.kind |= lostLoose
@@ -198,16 +195,16 @@ func (c *cutter) keepDemanded(rule *rules.Rule) {
 	markers := c.markersOf(rule)
 	for _, term := range rule.Demanded() {
 		members := c.oldMembers(term, false)
-		for f := range members.members() {
+		for f := range members.Members() {
 			if markers != nil && c.fateOf(f, markers).dead {
-				members.drop(f)
+				members.Drop(f)
 				c.loseMember(rule, term, f, lostUnlinked)
 			}
 		}
 		c.kept[term.Index] = members
 	}
 	switch {
-	case c.search.stopped():
+	case c.work.Stopped():
 	case rule.Kind == rules.Expect:
 		c.thinAnswers(rule)
 	case rule.Kind == rules.Until:
@@ -226,38 +223,38 @@ func (c *cutter) keepDemanded(rule *rules.Rule) {
 // thinAnswers keeps the newest of like answers that a later trigger may take.
 func (c *cutter) thinAnswers(rule *rules.Rule) {
 	term := rule.Pattern.Chains[0][0].Term
-	var seen set
-	for f := range c.kept[term.Index].members() {
-		if kind := int(c.kindOf(term, f)); seen.has(kind) {
-			c.kept[term.Index].drop(f)
+	var seen bitset.Set
+	for f := range c.kept[term.Index].Members() {
+		if kind := int(c.kindOf(term, f)); seen.Has(kind) {
+			c.kept[term.Index].Drop(f)
 		} else {
-			seen.add(kind)
+			seen.Add(kind)
 		}
 	}
 }
 
 // thinWindow drops each fact that lies outside the window of the newest one that follows it. So flows may have clocks of their own.
 func (c *cutter) thinWindow(rule *rules.Rule) {
-	var timed set
+	var timed bitset.Set
 	times := make([]time.Time, c.facts)
 	for _, term := range rule.Demanded() {
-		t := c.timelineOf(term)
-		for f := range c.kept[term.Index].members() {
-			if times[f] = t.at[f]; !t.untimed.has(f) {
-				timed.add(f)
+		t := c.search.TimelineOf(term)
+		for f := range c.kept[term.Index].Members() {
+			if times[f] = t.TimeOr(f, doomsday); times[f] != doomsday {
+				timed.Add(f)
 			}
 		}
 	}
 	isStale := func(f int) bool {
-		for newest := range c.factsIn(c.futureOf(f)).common(timed, f>>6) {
+		for newest := range c.factsIn(c.futureOf(f)).Common(timed, f>>6) {
 			return times[f].Before(rule.Window.Start(times[newest]))
 		}
 		return false
 	}
 	for _, term := range rule.Demanded() {
-		for f := range c.kept[term.Index].members() {
-			if c.noteRow(); timed.has(f) && isStale(f) || c.fateOf(f, nil).dead {
-				c.kept[term.Index].drop(f)
+		for f := range c.kept[term.Index].Members() {
+			if c.noteRow(); timed.Has(f) && isStale(f) || c.fateOf(f, nil).dead {
+				c.kept[term.Index].Drop(f)
 				c.loseMember(rule, term, f, lostMatches)
 			}
 		}
@@ -271,11 +268,11 @@ func (c *cutter) thinTotal(total *rules.Total, markers *blocking) {
 		marked     fate
 	}
 	type group struct {
-		standIn
+		search.StandIn
 		needed []int
 	}
 	term, groups := total.Term, map[key]*group{}
-	for f := range c.kept[term.Index].members() {
+	for f := range c.kept[term.Index].Members() {
 		k := key{zone: c.zoneOf[f], marked: c.fateOf(f, markers)}
 		if total.ReadsTrigger {
 			k.kind = c.kindOf(term, f)
@@ -286,27 +283,27 @@ func (c *cutter) thinTotal(total *rules.Total, markers *blocking) {
 			groups[k] = g
 		}
 		if total.ReadsTrigger {
-			g.copies += max(1, c.cut.standIns[member{f, term.Index}].copies)
+			g.Copies += max(1, c.cut.standIns[member{f, term.Index}].Copies)
 			continue
 		}
-		earlier := g.subtotal
-		if c.search.stopped() {
+		earlier := g.Subtotal
+		if c.work.Stopped() {
 			return
 		}
-		if c.addFact(total, &g.subtotal, f); !total.Additive() && g.subtotal.Differs(&earlier) {
+		if c.search.AddFact(total, &g.Subtotal, f); !total.Additive() && g.Subtotal.Differs(&earlier) {
 			g.needed = append(g.needed, f)
 		}
 	}
 	clear(c.kept[term.Index])
 	for _, g := range groups {
 		switch {
-		case total.Additive() && max(g.copies, g.subtotal.Events()) > 1:
-			c.standIns[member{g.needed[0], term.Index}] = g.standIn
+		case total.Additive() && max(g.Copies, g.Subtotal.Events()) > 1:
+			c.standIns[member{g.needed[0], term.Index}] = g.StandIn
 		case !total.Distinct(): // the extreme, and any element that can't be compared with it
 			g.needed = g.needed[max(0, len(g.needed)-2):]
 		}
 		for _, f := range g.needed {
-			c.kept[term.Index].add(f)
+			c.kept[term.Index].Add(f)
 		}
 	}
 }
@@ -315,9 +312,10 @@ func (c *cutter) thinTotal(total *rules.Total, markers *blocking) {
 func (c *cutter) kindOf(term *rules.Term, f int) int32 {
 	typ, values := c.typeOf(f), c.history.facts[f].values
 	role := term.Role(typ)
-	b := codec.Bool(append(c.current.encoded[:0], byte(c.markOf(f, role.Index).truth(guardLayer))), c.isHazy(role.Rule, f))
+	b := codec.Bool(append(c.current.encoded[:0], byte(c.markOf(f, role.Index).Truth(search.Guard))), c.isHazy(role.Rule, f))
 	if number := c.pieceAt(values, typ); number != none && len(role.Slots) > 0 {
-		b = codec.Fixed64(codec.Uint(append(b, apartTag), typ.Index), c.pieces.list[c.pieces.find(number)].hash)
+		p, _ := c.pieces.Find(number)
+		b = codec.Fixed64(codec.Uint(append(b, apartTag), typ.Index), p.Hash)
 	} else {
 		b = append(b, 0)
 		for _, slot := range role.Slots {
@@ -328,7 +326,8 @@ func (c *cutter) kindOf(term *rules.Term, f int) int32 {
 			b = codec.Bytes(b, r.Bytes())
 		}
 	}
-	c.current.encoded, c.search.visits = b, c.search.visits+recordWork
+	c.current.encoded = b
+	c.work.Visit(effort.Record)
 	return c.numberOf(b)
 }
 
@@ -337,14 +336,14 @@ func (c *cutter) kindOf(term *rules.Term, f int) int32 {
 func (c *cutter) fitFacts(subjects []*rules.Rule) {
 	claims := make([]claim, len(subjects))
 	for i, rule := range subjects {
-		all, terms := make(set, blocksFor(c.facts)), rule.Demanded()
+		all, terms := make(bitset.Set, bitset.BlocksFor(c.facts)), rule.Demanded()
 		if c.keepsWhole(rule) {
 			terms = wholeTerms(rule)
 		}
 		for _, term := range terms {
-			all.include(c.kept[term.Index])
+			all.Include(c.kept[term.Index])
 		}
-		claims[i] = claim{share: rule.Share, facts: slices.Collect(all.members())}
+		claims[i] = claim{share: rule.Share, facts: slices.Collect(all.Members())}
 	}
 	c.ration(claims, c.sizes.Facts)
 	c.makeUpForPorts(claims)
@@ -355,8 +354,8 @@ func (c *cutter) fitFacts(subjects []*rules.Rule) {
 		}
 		for _, term := range rule.Demanded() {
 			for _, f := range claims[i].facts[claims[i].granted:] {
-				if c.kept[term.Index].has(f) {
-					c.kept[term.Index].drop(f)
+				if c.kept[term.Index].Has(f) {
+					c.kept[term.Index].Drop(f)
 					c.loseMember(rule, term, f, lostMatches)
 				}
 			}
@@ -411,11 +410,11 @@ func (c *cutter) keepTracked(rule *rules.Rule) {
 		terms = append(terms, rule.Assertion.Totalled)
 	}
 	for _, term := range terms {
-		var seen set
-		for f := range c.oldMembers(term, true).members() {
-			if z := int(c.zoneOf[f]); !seen.has(z) {
-				seen.add(z)
-				c.kept[term.Index].add(f)
+		var seen bitset.Set
+		for f := range c.oldMembers(term, true).Members() {
+			if z := int(c.zoneOf[f]); !seen.Has(z) {
+				seen.Add(z)
+				c.kept[term.Index].Add(f)
 			} else if rule.Kind != rules.Assert && len(term.Paths) > 0 {
 				c.lose(c.subjectOf(rule), loss{fact: f, kind: lostTriggers})
 			}

@@ -3,7 +3,10 @@ package monitor
 import (
 	"slices"
 
+	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 )
 
 // The old part of a chain's match is its first few steps. All that a later event can tell of it is who sees the last
@@ -13,13 +16,13 @@ import (
 // blocking is the old facts of a "not" term or of a marker.
 type blocking struct {
 	term          *rules.Term
-	members, sure set
+	members, sure bitset.Set
 	// If the term reads the event before it, that has the term from, and barrier has the checks.
 	barrier *rules.Barrier
 	from    *rules.Term
 	// first has for some facts the members after them that follow no sure one.
 	first map[int][]blocker
-	left  set
+	left  bitset.Set
 }
 
 type blocker struct {
@@ -46,24 +49,24 @@ func (c *cutter) blockersOf(f int, b *blocking) []blocker {
 	}
 	s := &c.search
 	b.left = append(b.left[:0], c.factsIn(c.futureOf(f))...)
-	b.left.retain(b.members)
+	b.left.Retain(b.members)
 	c.noteRow()
-	for x, failed := b.left.nextFrom(f), 0; x != none && !s.stopped(); x = b.left.nextFrom(x + 1) {
+	for x, failed := b.left.NextFrom(f), 0; x != none && !s.Stopped(); x = b.left.NextFrom(x + 1) {
 		truth := rules.True
 		if b.barrier != nil {
-			c.pickFact(&s.picks[b.barrier.From], b.from, f)
-			c.pickFact(&s.own, b.term, x)
-			truth = c.truthOf(b.barrier.Checks)
+			s.Pick(b.barrier.From, b.from, f)
+			s.Pick(rules.Own, b.term, x)
+			truth = c.search.TruthOf(b.barrier.Checks)
 		}
 		if truth == rules.False {
-			if failed++; failed == joinAfter {
+			if failed++; failed == search.JoinAfter {
 				c.skipFailing(b, x)
 			}
 			continue
 		}
-		found = append(found, blocker{x, truth == rules.True && b.sure.has(x)})
+		found = append(found, blocker{x, truth == rules.True && b.sure.Has(x)})
 		if found[len(found)-1].sure {
-			b.left.remove(c.factsIn(c.futureOf(x)))
+			b.left.Remove(c.factsIn(c.futureOf(x)))
 			c.noteRow()
 		}
 	}
@@ -73,24 +76,23 @@ func (c *cutter) blockersOf(f int, b *blocking) []blocker {
 
 // skipFailing removes from what is left above a fact all that an index shows to fail the barrier's checks.
 func (c *cutter) skipFailing(b *blocking, above int) {
-	s := &c.search
-	c.open(&s.others, c.matching(b.term, guardLayer, false), c.facts, none, nil)
-	if c.join(&s.others, b.barrier.Checks, b.term, rules.Own, everyLevel); len(s.others.joins) == 0 {
+	c.derived.spare.Open(&c.history.Graph, c.search.Possible(b.term), c.facts, none, nil)
+	if c.search.Join(&c.derived.spare, b.barrier.Checks, b.term, rules.Own, search.EveryLevel); !c.derived.spare.Filtered() {
 		return
 	}
-	var passing set
-	for x := c.next(&s.others); x > above; x = c.next(&s.others) {
-		passing.add(x)
+	var passing bitset.Set
+	for x := c.derived.spare.Next(); x > above; x = c.derived.spare.Next() {
+		passing.Add(x)
 	}
-	b.left.retain(passing)
+	b.left.Retain(passing)
 }
 
 // reach sets row to the ports and facts that follow f with no blocker between: surely so, or possibly.
-func (c *cutter) reach(row set, f int, b *blocking, sure bool) set {
+func (c *cutter) reach(row bitset.Set, f int, b *blocking, sure bool) bitset.Set {
 	row = append(row[:0], c.futureOf(f)...)
 	for _, x := range c.blockersOf(f, b) {
 		if sure || x.sure {
-			row.remove(c.futureOf(x.fact))
+			row.Remove(c.futureOf(x.fact))
 			c.noteRow()
 		}
 	}
@@ -100,44 +102,44 @@ func (c *cutter) reach(row set, f int, b *blocking, sure bool) set {
 
 // fate numbers the sets of ports that have a blocker of some fact in their past: surely, and possibly.
 type fate struct {
-	sure, possible tree
+	sure, possible bitset.Tree
 	dead           bool // no port is left that sees the fact
 }
 
 func (c *cutter) fateOf(f int, b *blocking) fate {
 	ports, blockers := c.zones[c.zoneOf[f]].ports, c.blockersOf(f, b)
 	if len(blockers) == 0 {
-		return fate{none, none, ports == emptyTree}
+		return fate{none, none, ports == bitset.EmptyTree}
 	}
 	if x := blockers[0]; x.sure && c.zoneOf[x.fact] == c.zoneOf[f] {
 		return fate{none, none, true}
 	}
-	var sure, possible []tree
+	var sure, possible []bitset.Tree
 	for _, x := range blockers {
 		if possible = append(possible, c.zones[c.zoneOf[x.fact]].ports); x.sure {
 			sure = append(sure, c.zones[c.zoneOf[x.fact]].ports)
 		}
 	}
-	blocked := c.forest.union(sure, nil)
-	if c.forest.within(ports, blocked) {
+	blocked := c.forest.Union(sure, nil)
+	if c.forest.Within(ports, blocked) {
 		return fate{none, none, true}
 	}
-	return fate{sure: blocked, possible: c.forest.union(possible, nil)}
+	return fate{sure: blocked, possible: c.forest.Union(possible, nil)}
 }
 
 // keepBlockers keeps the members of b that stand between one of some facts and a port, or one of the facts in viewers.
-func (c *cutter) keepBlockers(facts set, b *blocking, viewers set) {
-	var unblocked, unsure set
-	for f := range facts.members() {
+func (c *cutter) keepBlockers(facts bitset.Set, b *blocking, viewers bitset.Set) {
+	var unblocked, unsure bitset.Set
+	for f := range facts.Members() {
 		unblocked = append(unblocked[:0], c.futureOf(f)...)
-		c.factsIn(unblocked).retain(viewers)
+		c.factsIn(unblocked).Retain(viewers)
 		unsure = append(unsure[:0], unblocked...)
 		for _, x := range c.blockersOf(f, b) {
 			after := c.futureOf(x.fact)
-			if c.noteRow(); unblocked.meets(after) || x.sure && unsure.meets(after) {
-				c.kept[b.term.Index].add(x.fact)
-				if unblocked.remove(after); x.sure {
-					unsure.remove(after)
+			if c.noteRow(); unblocked.Meets(after) || x.sure && unsure.Meets(after) {
+				c.kept[b.term.Index].Add(x.fact)
+				if unblocked.Remove(after); x.sure {
+					unsure.Remove(after)
 				}
 			}
 		}
@@ -146,19 +148,19 @@ func (c *cutter) keepBlockers(facts set, b *blocking, viewers set) {
 
 // keepTraces leaves a sign of each zone that has members of b, and keeps its newest hazy one, which may follow more than is known.
 func (c *cutter) keepTraces(rule *rules.Rule, b *blocking) {
-	var shown, hazy set
-	for x := range b.members.members() {
-		if z := int(c.zoneOf[x]); c.isHazy(rule, x) && !hazy.has(z) {
-			hazy.add(z)
-			c.kept[b.term.Index].add(x)
+	var shown, hazy bitset.Set
+	for x := range b.members.Members() {
+		if z := int(c.zoneOf[x]); c.isHazy(rule, x) && !hazy.Has(z) {
+			hazy.Add(z)
+			c.kept[b.term.Index].Add(x)
 		}
 	}
-	for x := range c.kept[b.term.Index].members() {
-		shown.add(int(c.zoneOf[x]))
+	for x := range c.kept[b.term.Index].Members() {
+		shown.Add(int(c.zoneOf[x]))
 	}
-	for x := range b.members.members() {
-		if z := int(c.zoneOf[x]); !shown.has(z) {
-			shown.add(z)
+	for x := range b.members.Members() {
+		if z := int(c.zoneOf[x]); !shown.Has(z) {
+			shown.Add(z)
 			c.lose(c.subjectOf(rule), loss{fact: x, kind: lostTrace})
 		}
 	}
@@ -167,7 +169,7 @@ func (c *cutter) keepTraces(rule *rules.Rule, b *blocking) {
 // stage is the old facts of one step, by class.
 type stage struct {
 	term    *rules.Term
-	members set
+	members bitset.Set
 	not     *blocking // or nil
 	classOf []int32   // by fact
 	classes int32
@@ -190,8 +192,8 @@ func (c *cutter) thinPattern(rule *rules.Rule, markers *blocking) {
 	if !plan.TiesAreLocal() {
 		return
 	}
-	loose := rule.Unlinked && c.hasLooseArrow(rule)
-	c.search.start(plan, false)
+	loose := rule.Unlinked && c.search.HasLooseArrow(rule)
+	c.search.Start(plan, false)
 	for i, chain := range rule.Pattern.Chains {
 		for _, step := range chain {
 			s := &stage{term: step.Term, members: c.kept[step.Term.Index], not: c.blockingBy(step.Not, plan.BarrierOf(step.Not))}
@@ -218,20 +220,20 @@ func (t *thinning) thin(chain []*stage) {
 			t.refine(chain[k-1], s)
 		}
 	}
-	var next set
+	var next bitset.Set
 	for k, s := range slices.Backward(chain) {
 		kept := t.chooseForViewers(s, k == len(chain)-1 || t.rule.Pattern.Concurrent)
-		t.eachLead(s, next, func(leads []int, _, _ set, _ bool) {
+		t.eachLead(s, next, func(leads []int, _, _ bitset.Set, _ bool) {
 			for _, f := range leads {
-				kept.add(f)
+				kept.Add(f)
 			}
 		})
 		if s.not != nil {
 			t.keepBlockers(kept, s.not, next)
 			t.keepTraces(t.rule, s.not)
 		}
-		for f := range kept.members() {
-			t.kept[s.term.Index].add(f)
+		for f := range kept.Members() {
+			t.kept[s.term.Index].Add(f)
 		}
 		next = kept
 	}
@@ -245,7 +247,7 @@ func (t *thinning) classify(s *stage) {
 	}
 	numbers := map[key]int32{}
 	s.classOf = make([]int32, t.facts)
-	for f := range s.members.members() {
+	for f := range s.members.Members() {
 		k := key{kind: t.kindOf(s.term, f)}
 		if t.markers != nil || t.rule.Pattern.Concurrent { // it is not seen just because the next step is
 			k.zone, k.marked = t.zoneOf[f], t.fateOf(f, t.markers)
@@ -259,38 +261,38 @@ func (t *thinning) classify(s *stage) {
 }
 
 // ledTo sets row so that its facts are those which may take the next step after f.
-func (t *thinning) ledTo(row set, s *stage, f int, sure bool) set {
+func (t *thinning) ledTo(row bitset.Set, s *stage, f int, sure bool) bitset.Set {
 	if row = t.reach(row, f, s.not, sure); t.rule.Pattern.Concurrent {
 		for i := range row {
 			row[i] = ^row[i]
 		}
-		t.factsIn(row).removeBelow(f + 1)
+		t.factsIn(row).RemoveBelow(f + 1)
 	}
 	return row
 }
 
 // eachLead goes through a stage's classes, for sure leads and then for possible ones. It gives enough of the class's facts that each
 // target has its copies or all that lead to it, the targets that have some, and those that have their copies. visit may remove targets.
-func (t *thinning) eachLead(s *stage, targets set, visit func(leads []int, some, enough set, sure bool)) {
+func (t *thinning) eachLead(s *stage, targets bitset.Set, visit func(leads []int, some, enough bitset.Set, sure bool)) {
 	byClass := make([][]int, s.classes)
-	for f := range s.members.members() {
+	for f := range s.members.Members() {
 		byClass[s.classOf[f]] = append(byClass[s.classOf[f]], f)
 	}
-	var row set
-	atLeast := make([]set, t.copies) // the targets with one lead, two, and so on
+	var row bitset.Set
+	atLeast := make([]bitset.Set, t.copies) // the targets with one lead, two, and so on
 	for _, sure := range []bool{true, false} {
 		for _, facts := range byClass {
-			if len(facts) == 0 || targets.within(nil) || !sure && s.not == nil || t.search.stopped() {
+			if len(facts) == 0 || targets.Within(nil) || !sure && s.not == nil || t.work.Stopped() {
 				continue
 			}
 			for i := range atLeast {
-				atLeast[i] = atLeast[i].emptied(blocksFor(t.facts))
+				atLeast[i] = atLeast[i].Emptied(bitset.BlocksFor(t.facts))
 			}
 			var leads []int
 			for _, f := range facts {
 				row = t.ledTo(row, s, f, sure)
 				led := t.factsIn(row)
-				if led.retain(targets); led.within(atLeast[t.copies-1]) {
+				if led.Retain(targets); led.Within(atLeast[t.copies-1]) {
 					continue
 				}
 				leads = append(leads, f)
@@ -312,32 +314,33 @@ const maxSplits = 256
 func (t *thinning) refine(earlier, s *stage) {
 	targets, splits := slices.Clone(s.members), make([]int, t.facts)
 	renamed := map[int32]int32{}
-	split := func(facts set) {
+	split := func(facts bitset.Set) {
 		clear(renamed)
-		for f := range facts.common(targets, 0) {
+		for f := range facts.Common(targets, 0) {
 			class, ok := renamed[s.classOf[f]]
 			if splits[f]++; splits[f] == maxSplits {
 				class, s.classes = s.classes, s.classes+1
-				targets.drop(f)
+				targets.Drop(f)
 			} else if !ok {
 				class, renamed[s.classOf[f]], s.classes = s.classes, s.classes, s.classes+1
 			}
-			s.classOf[f], t.search.visits = class, t.search.visits+candidateWork
+			s.classOf[f] = class
+			t.work.Visit(effort.Candidate)
 		}
 	}
-	var row set
-	t.eachLead(earlier, targets, func(leads []int, some, enough set, sure bool) {
+	var row bitset.Set
+	t.eachLead(earlier, targets, func(leads []int, some, enough bitset.Set, sure bool) {
 		for _, f := range leads {
-			if !some.within(enough) {
+			if !some.Within(enough) {
 				row = t.ledTo(row, earlier, f, sure)
-				t.factsIn(row).remove(enough)
+				t.factsIn(row).Remove(enough)
 				split(t.factsIn(row))
 			}
 		}
 		split(enough)
 	})
 	clear(renamed)
-	for f := range s.members.members() {
+	for f := range s.members.Members() {
 		if _, ok := renamed[s.classOf[f]]; !ok {
 			renamed[s.classOf[f]] = int32(len(renamed))
 		}
@@ -347,7 +350,7 @@ func (t *thinning) refine(earlier, s *stage) {
 }
 
 // chooseForViewers returns the facts of a stage that later events need. Of those that nobody sees unblocked, it takes only enough for messages.
-func (t *thinning) chooseForViewers(s *stage, endsChain bool) (kept set) {
+func (t *thinning) chooseForViewers(s *stage, endsChain bool) (kept bitset.Set) {
 	type key struct {
 		zone, class int32
 		blocked     fate
@@ -360,10 +363,10 @@ func (t *thinning) chooseForViewers(s *stage, endsChain bool) (kept set) {
 	}
 	// Some rules take a match wherever it lies.
 	anywhere, groups := endsChain && t.rule.Kind == rules.Never || t.rule.Unlinked, map[key]group{}
-	for f := range s.members.members() {
+	for f := range s.members.Members() {
 		k := key{zone: t.zoneOf[f], class: s.classOf[f], blocked: t.fateOf(f, s.not)}
 		if k.blocked.dead && (!anywhere || s.not != nil) {
-			k.class, k.prefix, k.hazy = none, t.markOf(f, s.term.Role(t.typeOf(f)).Index).truth(prefixLayer), t.isHazy(t.rule, f)
+			k.class, k.prefix, k.hazy = none, t.markOf(f, s.term.Role(t.typeOf(f)).Index).Truth(search.Prefix), t.isHazy(t.rule, f)
 		}
 		g := groups[k]
 		switch alike := g.count == 0 || g.class == s.classOf[f]; {
@@ -372,7 +375,7 @@ func (t *thinning) chooseForViewers(s *stage, endsChain bool) (kept set) {
 				g.class = none
 			}
 			groups[k] = g
-			kept.add(f)
+			kept.Add(f)
 		case t.rule.Unlinked:
 			t.loseLinkable(s, f, alike, endsChain, k.blocked.dead)
 		case !alike && endsChain && t.tracks(t.rule):

@@ -1,6 +1,10 @@
 package monitor
 
-import "rove.example/rove/internal/engine/rules"
+import (
+	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
+)
 
 // An old fact matters to an until rule only for the open instances that it counts for. So the facts that count for the same ones are one group.
 
@@ -9,13 +13,13 @@ const maxCountings = 1 << 20
 
 // thinAwaitedTotals keeps what an until rule's open instances need.
 func (c *cutter) thinAwaitedTotals(rule *rules.Rule) {
-	following := make(set, blocksFor(c.facts))
-	for f := range c.kept[rule.When.Index].members() {
-		following.include(c.factsIn(c.futureOf(f)))
+	following := make(bitset.Set, bitset.BlocksFor(c.facts))
+	for f := range c.kept[rule.When.Index].Members() {
+		following.Include(c.factsIn(c.futureOf(f)))
 	}
 	for _, total := range rule.Assertion.Totals {
 		kept := c.kept[total.Term.Index]
-		if kept.retain(following); kept.within(nil) {
+		if kept.Retain(following); kept.Within(nil) {
 			continue
 		}
 		if groupOf := c.groupByInstances(rule, total); groupOf != nil {
@@ -42,14 +46,13 @@ func (c *cutter) groupByInstances(rule *rules.Rule, total *rules.Total) []int {
 		if int(g.rules[i-g.first]) != rule.Index || g.fact == none || int(g.fact) >= c.facts {
 			continue
 		}
-		c.pickFact(&s.trigger, rule.When, int(g.fact))
-		s.sure = true
+		s.StartCounting(rule, int(g.fact))
 		split := map[int]int{}
-		for f := range c.candidatesFor(total, int(g.fact)+1, c.facts) {
+		for f := range s.CandidatesFor(total, int(g.fact)+1, c.facts) {
 			if countings++; countings > maxCountings {
 				return nil
 			}
-			if !c.countsFor(rule, i, total, f) {
+			if !s.CountsFor(total, f, func(f int) bool { return c.missed(rule, i, f) }) {
 				continue
 			}
 			if split[groupOf[f]] == 0 {
@@ -68,12 +71,12 @@ func (c *cutter) thinGroups(total *rules.Total, groupOf []int) {
 		subtotal rules.Subtotal
 	}
 	term, groups, earliest := total.Term.Index, map[int]*group{}, c.lateFrom()
-	for f := range c.kept[term].members() {
-		if at := c.instances.arrivalOf(f); at != 0 && isLate(at, earliest) || c.search.stopped() { // an earlier try may yet make a late one count
+	for f := range c.kept[term].Members() {
+		if at := c.instances.arrivalOf(f); at != 0 && isLate(at, earliest) || c.work.Stopped() { // an earlier try may yet make a late one count
 			continue
 		}
 		if groupOf[f] == 0 {
-			c.kept[term].drop(f)
+			c.kept[term].Drop(f)
 			continue
 		}
 		if total.ReadsTrigger && total.Element != nil {
@@ -85,14 +88,13 @@ func (c *cutter) thinGroups(total *rules.Total, groupOf []int) {
 			groups[groupOf[f]] = g
 		}
 		earlier := g.subtotal
-		c.pickFact(&c.search.own, total.Term, f)
-		switch c.addCounted(total, &g.subtotal); {
+		switch c.search.AddCounted(total, &g.subtotal, f); {
 		case total.Additive():
-			if c.standIns[member{g.newest, term}] = (standIn{subtotal: g.subtotal}); f != g.newest {
-				c.kept[term].drop(f)
+			if c.standIns[member{g.newest, term}] = (search.StandIn{Subtotal: g.subtotal}); f != g.newest {
+				c.kept[term].Drop(f)
 			}
 		case !g.subtotal.Differs(&earlier):
-			c.kept[term].drop(f)
+			c.kept[term].Drop(f)
 		}
 	}
 }

@@ -237,7 +237,7 @@ func TestGenerationsBehindADropTakeLinearRoom(t *testing.T) {
 		k.send(script(fmt.Sprint("web#", n, ":1 c resumes"))...)
 	}
 	k.want(fmt.Sprint("web#", generations), 1, verdict.Dropped)
-	if size := len(k.log) + k.pieces.bytes; size > 100*generations {
+	if size := len(k.log) + k.pieces.Bytes(); size > 100*generations {
 		t.Errorf("they take %d bytes", size)
 	}
 }

@@ -93,7 +93,7 @@ func (m *Monitor) peek(key RowKey) (row []byte, known bool) {
 	if known = !l.stored; !known && l.read != nil {
 		row, known = l.read(key)
 	}
-	if m.search.visits += rowWork; !known {
+	if m.work.Visit(rowWork); !known {
 		row, l.wanted = nil, append(l.wanted, key)
 	}
 	return row, known
@@ -104,7 +104,7 @@ func (m *Monitor) row(key RowKey) []byte {
 	row, known := m.peek(key)
 	if !known {
 		m.ledger.lacks = true
-		m.search.abandon()
+		m.work.Abandon()
 	}
 	return row
 }

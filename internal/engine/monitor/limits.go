@@ -22,8 +22,6 @@ const (
 	maxBytes       = 7 << 20
 	// maxPieceBytes bounds the pieces after the first promisedEvents.
 	maxPieceBytes = 640 << 20
-	// maxPieces bounds their numbers.
-	maxPieces = 1<<31 - 1
 
 	// Once a state has largeState bytes, it keeps of each new value only what the rules need,
 	// and a part of an event that has more than inlineBytes becomes a piece.
@@ -31,10 +29,6 @@ const (
 	inlineBytes = 128
 	// inlineTerms takes the place of inlineBytes for an event's results of guards, one for each term of its type.
 	inlineTerms = 512
-	// leastWanted is how many bytes of pieces are fetched for a monitor that has none.
-	leastWanted = 256 << 10
-	// expandedBytes is how many bytes of a cache's lists and objects stay converted for CEL, which takes several times as much.
-	expandedBytes = 32 << 20
 
 	// recentDigests is how many of the latest events have their digests in the state.
 	recentDigests = 256
@@ -54,7 +48,7 @@ const largeLog = 1 << 20
 // fits reports whether the state has room for n more bytes.
 func (m *Monitor) fits(n int) bool {
 	size := len(m.log) - m.garbage + n
-	return size <= m.history.room*maxBytes && m.pieces.bytes/m.history.room <= maxPieceBytes || m.events <= promisedEvents && size <= promisedBytes
+	return size <= m.history.room*maxBytes && m.pieces.Bytes()/m.history.room <= maxPieceBytes || m.events <= promisedEvents && size <= promisedBytes
 }
 
 // mayWait reports whether there is room for one more unready event, with so many new sources and bytes.

@@ -107,7 +107,7 @@ func (m *Monitor) KeepSuspicion() { m.raise(suspected) }
 
 // SpentRules names the rules that give no further verdict with no trigger until they are renewed.
 func (m *Monitor) SpentRules() (names []string) {
-	for rule := range m.instances.decided.members() {
+	for rule := range m.instances.decided.Members() {
 		names = append(names, m.rules.Rules[rule].Name)
 	}
 	for _, name := range m.spent {
@@ -122,8 +122,8 @@ func (m *Monitor) SpentRules() (names []string) {
 // It rewrites the whole state.
 func (m *Monitor) RenewRules(names []string) {
 	for _, name := range names {
-		if rule := m.rules.Rule(name); rule != nil && m.instances.decided.has(rule.Index) {
-			if m.instances.decided.drop(rule.Index); m.ruleFlags != nil {
+		if rule := m.rules.Rule(name); rule != nil && m.instances.decided.Has(rule.Index) {
+			if m.instances.decided.Drop(rule.Index); m.ruleFlags != nil {
 				m.ruleFlags[rule.Index] &^= marked
 			}
 		}
@@ -170,7 +170,7 @@ func (m *Monitor) noteLostRules() {
 		return
 	}
 	if m.flags&stranded != 0 || m.flags&pared == 0 && slices.ContainsFunc(m.current.roles(), func(role *rules.Role) bool {
-		return m.instances.withdrawn.has(role.Rule.Index) && !role.Rule.Shadow && !m.rules.Withdrawn(role.Rule)
+		return m.instances.withdrawn.Has(role.Rule.Index) && !role.Rule.Shadow && !m.rules.Withdrawn(role.Rule)
 	}) {
 		m.mark(verdict.NoStart, "event "+name(m.current.id)+" is not checked by a rule that this key could not take")
 	}

@@ -6,7 +6,9 @@ import (
 	"unicode/utf8"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -140,9 +142,9 @@ func (m *Monitor) sayEvent(f int) {
 	m.out.text = append(appendName(m.out.text, m.idOf(f)), ')')
 }
 
-// sayMatch names the events of the match that the search has just found with plan.
-func (m *Monitor) sayMatch(rule *rules.Rule, plan *rules.Plan) {
-	o := &m.out
+// sayMatch names the events of the match that the search has just found.
+func (m *Monitor) sayMatch(rule *rules.Rule) {
+	o, plan := &m.out, m.search.Plan()
 	if plan.Concurrent && plan.Levels[1].Twin != rules.None {
 		m.sayTwins()
 		return
@@ -151,7 +153,7 @@ func (m *Monitor) sayMatch(rule *rules.Rule, plan *rules.Plan) {
 	for _, chain := range rule.Pattern.Chains {
 		for _, step := range chain {
 			o.say(separator)
-			m.sayEvent(m.pickOf(plan, step.Term))
+			m.sayEvent(m.search.PickOf(step.Term))
 			separator = " -> "
 			if step.Not != nil {
 				o.say(" -> not ", clip(step.Not.Label))
@@ -166,7 +168,7 @@ func (m *Monitor) sayMatch(rule *rules.Rule, plan *rules.Plan) {
 
 // sayTwins names two concurrent events that fit either term. Their sources decide which comes first, and not their arrival.
 func (m *Monitor) sayTwins() {
-	a, b := m.search.picks[0].fact, m.search.picks[1].fact
+	a, b := m.search.Picked(0), m.search.Picked(1)
 	if m.idOf(a).Source > m.idOf(b).Source {
 		a, b = b, a
 	}
@@ -176,9 +178,9 @@ func (m *Monitor) sayTwins() {
 	m.sayEvent(b)
 }
 
-// sayNoMatch says which step of a rule has no match in the past of the current event.
+// sayNoMatch says which step of a rule has no match in the past of a trigger.
 // It looks at nothing else, so the words do not depend on the order of arrival.
-func (m *Monitor) sayNoMatch(rule *rules.Rule) {
+func (m *Monitor) sayNoMatch(rule *rules.Rule, trigger int) {
 	o, chains := &m.out, rule.Pattern.Chains
 	if o.blame(verdict.Absent, rule.Wanted); rule.Scoped() {
 		o.say("its past has no match of ", clip(rule.Pattern.String()), clip(rule.ScopeText()))
@@ -187,7 +189,7 @@ func (m *Monitor) sayNoMatch(rule *rules.Rule) {
 	}
 	for _, chain := range chains {
 		for _, step := range chain {
-			if !m.hasEvent(step.Term, guardLayer) {
+			if !m.hasEvent(trigger, step.Term, search.Guard) {
 				o.blame(verdict.Absent, step.Term.Label)
 				o.say("no ", clip(step.Term.Label), " in its past")
 				return
@@ -198,7 +200,7 @@ func (m *Monitor) sayNoMatch(rule *rules.Rule) {
 		o.blame(verdict.Unmet, rule.Wanted)
 	}
 	for _, chain := range chains {
-		if m.sayBrokenChain(rule, chain) {
+		if m.sayBrokenChain(rule, trigger, chain) {
 			return
 		}
 	}
@@ -221,31 +223,31 @@ func (m *Monitor) sayWhere(rule *rules.Rule) {
 	}
 }
 
-// hasEvent reports whether the current event's past may have an event of term.
-func (m *Monitor) hasEvent(term *rules.Term, l layer) bool {
-	return m.inPast(m.matching(term, l, false), nil)
+// hasEvent reports whether a trigger's past may have an event of term.
+func (m *Monitor) hasEvent(trigger int, term *rules.Term, l search.Layer) bool {
+	return m.search.InPast(trigger, m.search.Matching(term, l, false), nil)
 }
 
 // hasPair reports whether it may have an event of first before one of second.
-func (m *Monitor) hasPair(first *rules.Term, l layer, second *rules.Term) bool {
-	return m.history.precedes(m.current.links, m.matching(first, l, false), m.matching(second, guardLayer, false))
+func (m *Monitor) hasPair(trigger int, first *rules.Term, l search.Layer, second *rules.Term) bool {
+	return m.history.Precedes(trigger, m.search.Matching(first, l, false), m.search.Possible(second))
 }
 
 // sayBrokenChain says where a chain breaks whose terms all have events, or returns false if it does not.
-func (m *Monitor) sayBrokenChain(rule *rules.Rule, chain rules.Chain) bool {
+func (m *Monitor) sayBrokenChain(rule *rules.Rule, trigger int, chain rules.Chain) bool {
 	o := &m.out
-	k := slices.IndexFunc(chain, func(s rules.Step) bool { return !m.hasEvent(s.Term, prefixLayer) })
+	k := slices.IndexFunc(chain, func(s rules.Step) bool { return !m.hasEvent(trigger, s.Term, search.Prefix) })
 	switch {
 	case k == 0:
 		o.say("its past has ", clip(chain[0].Term.Label), ", but none")
 		m.sayWhere(rule)
 		return true
 	case k > 0:
-		m.sayBrokenLink(rule, chain, k)
+		m.sayBrokenLink(rule, trigger, chain, k)
 		return true
 	}
 	last := chain[len(chain)-1]
-	if last.Not == nil || last.Not.Tied() || m.inPast(m.matching(last.Term, prefixLayer, false), m.matching(last.Not, guardLayer, true)) {
+	if last.Not == nil || last.Not.Tied() || m.search.InPast(trigger, m.search.Matching(last.Term, search.Prefix, false), m.search.Sure(last.Not)) {
 		return false
 	}
 	o.say(clip(last.Term.Label), " was followed by ", clip(last.Not.Label), " in its past")
@@ -253,26 +255,26 @@ func (m *Monitor) sayBrokenChain(rule *rules.Rule, chain rules.Chain) bool {
 }
 
 // sayBrokenLink says why no event of step k follows a match of the steps before it.
-func (m *Monitor) sayBrokenLink(rule *rules.Rule, chain rules.Chain, k int) {
+func (m *Monitor) sayBrokenLink(rule *rules.Rule, trigger int, chain rules.Chain, k int) {
 	o, first, second := &m.out, chain[k-1].Term, chain[k].Term
 	a, b := clip(first.Label), clip(second.Label)
 	switch not := chain[k-1].Not; {
-	case m.hasPair(first, prefixLayer, second):
+	case m.hasPair(trigger, first, search.Prefix, second):
 		o.say(a, " happened before ", b, ", but never")
 		if not != nil {
 			o.say(" without ", clip(not.Label), " between them")
 		}
 		m.sayWhere(rule)
-	case m.hasPair(first, guardLayer, second):
+	case m.hasPair(trigger, first, search.Guard, second):
 		o.say("no ", b, " in its past follows a match of ", clip(chain[:k].String()))
 	case first.Label == second.Label:
 		o.blame(verdict.Absent, rule.Wanted)
 		o.say("no ", b, " in its past follows another")
-	case m.hasPair(second, guardLayer, first):
-		m.blameArrow(verdict.Reversed, first, second)
+	case m.hasPair(trigger, second, search.Guard, first):
+		m.blameArrow(trigger, verdict.Reversed, first, second)
 		o.say(b, " happened before ", a, ", not after it")
 	default:
-		m.blameArrow(verdict.Unlinked, first, second)
+		m.blameArrow(trigger, verdict.Unlinked, first, second)
 		o.say(a, " and ", b, " both happened, but no context links them")
 	}
 }
@@ -331,7 +333,7 @@ func (m *Monitor) describeGap(i int, g *gaps) string {
 	prefix := "event " + name(h.id(start))
 	var blocker place
 	for range maxGapHops {
-		m.search.visits += recordWork
+		m.work.Visit(effort.Record)
 		blocker = m.blockerOf(i, g)
 		if blocker == (place{}) {
 			return prefix + " was not checked in time: the event that completed its past was never acknowledged"

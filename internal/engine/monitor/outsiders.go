@@ -3,7 +3,9 @@ package monitor
 import (
 	"slices"
 
+	"rove.example/rove/internal/engine/order"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/rulebook"
 )
 
@@ -35,8 +37,8 @@ func (m *Monitor) followsOutsider(rule *rules.Rule) bool {
 	if !m.hasOutsider(rule) {
 		return false
 	}
-	defer m.search.excuse(m.search.evaluator.Work)
-	return m.flagsOf(rule)&outsiders != 0 || m.inPast(m.outsidersOf(rule), nil)
+	defer m.work.Excuse(m.work.Charged())
+	return m.flagsOf(rule)&outsiders != 0 || m.search.InPast(len(m.history.facts), m.outsidersOf(rule), nil)
 }
 
 // racesOutsider reports whether the current event may only seem to be concurrent with one.
@@ -45,22 +47,19 @@ func (m *Monitor) racesOutsider(rule *rules.Rule) bool {
 }
 
 func (m *Monitor) hasOutsider(rule *rules.Rule) bool {
-	return len(rule.Followers) > 0 && (m.flagsOf(rule)&outsiders != 0 || m.outsidersOf(rule).newest != none)
+	return len(rule.Followers) > 0 && (m.flagsOf(rule)&outsiders != 0 || !m.outsidersOf(rule).Empty())
 }
 
 // outsidersOf returns those among the facts.
-func (m *Monitor) outsidersOf(rule *rules.Rule) *selection {
-	h, s := &m.history, m.search.outsiders.at(m.subjectOf(rule), guardLayer, false)
-	s.renew(m.search.epoch)
-	m.search.visits += int64(len(h.facts) - s.seen)
+func (m *Monitor) outsidersOf(rule *rules.Rule) *order.Selection {
+	h, s := &m.history, &m.notesOn(rule).outsiders
+	m.work.Visit(len(h.facts) - s.Seen())
 	fits := func(term *rules.Term) bool {
-		role := term.Role(m.typeOf(s.seen))
-		return role != nil && m.markOf(s.seen, role.Index).truth(guardLayer) != rules.False
+		role := term.Role(m.typeOf(s.Seen()))
+		return role != nil && m.markOf(s.Seen(), role.Index).Truth(search.Guard) != rules.False
 	}
-	for ; s.seen < len(h.facts); s.seen++ {
-		if s.makeRoom(); slices.ContainsFunc(rule.Followers, fits) && !m.rules.Logged(rule, h.factID(s.seen).Source) {
-			s.add(s.seen)
-		}
+	for s.Seen() < len(h.facts) {
+		s.Cover(slices.ContainsFunc(rule.Followers, fits) && !m.rules.Logged(rule, h.factID(s.Seen()).Source))
 	}
 	return s
 }
@@ -69,7 +68,7 @@ func (m *Monitor) outsidersOf(rule *rules.Rule) *selection {
 func (c *cutter) noteOutsiders() {
 	for _, rule := range c.rules.Rules {
 		for _, subject := range [...]*rules.Rule{rule, rule.Given} {
-			if subject != nil && c.flagsOf(rule)&outsiders == 0 && c.hasOutsider(subject) && c.outsidersOf(subject).facts.nextFrom(0) < c.facts {
+			if subject != nil && c.flagsOf(rule)&outsiders == 0 && c.hasOutsider(subject) && c.outsidersOf(subject).Facts().NextFrom(0) < c.facts {
 				c.commit(c.appendRuleFlags(rule.Index, outsiders))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -74,8 +75,8 @@ func (m *Monitor) seekTardy(role *rules.Role) {
 		return
 	}
 	rule, s := role.Rule, &m.search
-	defer s.excuse(s.evaluator.Work)
-	s.unbounded()
+	defer s.Excuse(s.Charged())
+	s.AllowAll()
 	var answered []int // facts
 	room := tardyFacts
 	try := func(f int) {
@@ -110,7 +111,7 @@ func (m *Monitor) seekTardy(role *rules.Role) {
 func (m *Monitor) triggerFact(rule *rules.Rule, id event.ID) int {
 	h := &m.history
 	at := place{h.find(id.Source), id.Seq}
-	if f := int(h.steps[h.stepAt(at)].fact); f != none && h.placeOf(f) == at && m.matching(rule.When, guardLayer, true).facts.has(f) {
+	if f := h.FactAt(h.stepAt(at)); f != none && h.placeOf(f) == at && m.search.Sure(rule.When).Facts().Has(f) {
 		return f
 	}
 	return none
@@ -119,22 +120,18 @@ func (m *Monitor) triggerFact(rule *rules.Rule, id event.ID) int {
 // answersLate reports whether the current event would satisfy a trigger's instance if time did not count. The facts that it totals come off room.
 func (m *Monitor) answersLate(role *rules.Role, trigger int, room *int) bool {
 	rule, s, facts := role.Rule, &m.search, len(m.history.facts)
-	m.pickFact(&s.trigger, rule.When, trigger)
 	if rule.Kind == rules.Expect {
-		s.start(rule.Plans[0], true)
-		s.picks[0] = m.pickCurrent(role)
-		return (rule.AnyOrder || m.happenedBefore(trigger, facts)) && m.failedCheck(0) == nil
+		s.Start(rule.Plans[0], true)
+		s.Pick(rules.Trigger, rule.When, trigger)
+		s.Pick(0, role.Term, facts)
+		return (rule.AnyOrder || m.history.Before(trigger, facts)) && s.FailedCheck(0) == nil
 	}
-	s.sure, s.totals = true, s.totals[:0]
-	if !m.countsFor(rule, none, rule.Assertion.TotalOf(role.Term), facts-1) {
+	if s.StartCounting(rule, trigger); !s.CountsFor(rule.Assertion.TotalOf(role.Term), facts-1, nil) {
 		return false
 	}
-	for _, total := range rule.Assertion.Totals {
-		var subtotal rules.Subtotal
-		*room -= m.addFollowers(rule, none, total, &subtotal, trigger+1)
-		s.totals = append(s.totals, total.Result(&subtotal))
-	}
-	return m.truthOf(rule.Assertion.Checks) == rules.True
+	reached, looked := s.Reached(rule, new(search.Tally), nil)
+	*room -= looked
+	return reached
 }
 
 func (m *Monitor) hasResolvable() bool {

@@ -4,7 +4,9 @@ import (
 	"iter"
 	"math/bits"
 
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 )
 
 // shareSet has a bit for each share. If an entity has over shareBits, some have the same.
@@ -45,16 +47,16 @@ func (m *Monitor) shadowShares() shareSet {
 
 // owners has for each share the facts that concern it: those that may match its terms, and the witnesses of its losses.
 type owners struct {
-	facts []set
+	facts []bitset.Set
 	any   shareSet // those that have some
 	seen  int      // it has all below this
 }
 
 // ownersOfFacts returns those of at least so many.
 func (m *Monitor) ownersOfFacts(limit int) *owners {
-	o := &m.search.owners
+	o := &m.derived.owners
 	if o.facts == nil {
-		o.facts = make([]set, bits.Len64(uint64(m.allShares())))
+		o.facts = make([]bitset.Set, bits.Len64(uint64(m.allShares())))
 		for subject, losses := range m.cut.losses[:min(len(m.cut.losses), 2*len(m.rules.Rules))] {
 			for _, l := range losses {
 				if o.add(m.rules.Rules[subject/2], l.fact); l.marker > 0 {
@@ -66,12 +68,12 @@ func (m *Monitor) ownersOfFacts(limit int) *owners {
 	for ; o.seen < limit; o.seen++ {
 		roles := m.format.keptOf(m.typeOf(o.seen)).Roles
 		for _, role := range roles {
-			if m.markOf(o.seen, role.Index).truth(guardLayer) != rules.False {
+			if m.markOf(o.seen, role.Index).Truth(search.Guard) != rules.False {
 				o.add(role.Rule, o.seen)
 			}
 		}
-		m.search.visits += int64(len(roles))
-		if m.search.stopped() {
+		m.work.Visit(len(roles))
+		if m.work.Stopped() {
 			break
 		}
 	}
@@ -79,15 +81,17 @@ func (m *Monitor) ownersOfFacts(limit int) *owners {
 }
 
 func (o *owners) add(rule *rules.Rule, f int) {
-	o.facts[rule.Share%shareBits].add(f)
+	o.facts[rule.Share%shareBits].Add(f)
 	o.any |= shareOf(rule)
 }
 
-func (o *owners) factsOf(share shareSet) set { return o.facts[bits.TrailingZeros64(uint64(share))] }
+func (o *owners) factsOf(share shareSet) bitset.Set {
+	return o.facts[bits.TrailingZeros64(uint64(share))]
+}
 
 func (o *owners) of(f int) (shares shareSet) {
 	for share := range o.any.each() {
-		if o.factsOf(share).has(f) {
+		if o.factsOf(share).Has(f) {
 			shares |= share
 		}
 	}
@@ -95,9 +99,9 @@ func (o *owners) of(f int) (shares shareSet) {
 }
 
 // ofAny returns those of some shares that own one of some facts of a band.
-func (o *owners) ofAny(facts *row, band int, among shareSet) (shares shareSet) {
+func (o *owners) ofAny(facts *bitset.Row, band int, among shareSet) (shares shareSet) {
 	for share := range (among & o.any).each() {
-		if own := o.factsOf(share).row(band); set(own[:]).meets(facts[:]) {
+		if own := o.factsOf(share).Row(band); bitset.Set(own[:]).Meets(facts[:]) {
 			shares |= share
 		}
 	}

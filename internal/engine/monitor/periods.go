@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 )
 
 // In a file or a replay, an instance stays open long after its time has run out in the log. Periods keep each
@@ -48,10 +49,10 @@ func (all *periods) add(f int, p period) {
 }
 
 // skips reports whether no fact in the block of f, which a cursor has just given, meets a period. The cursor then leaves that block.
-func (all periods) skips(c *cursor, f int, p period) bool {
+func (all periods) skips(c *search.Cursor, f int, p period) bool {
 	if f>>6 >= len(all) || all[f>>6].from <= p.to && p.from <= all[f>>6].to {
 		return false
 	}
-	c.word = 0
+	c.TakeBlock(0)
 	return true
 }

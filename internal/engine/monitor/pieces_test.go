@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/verify/oracle"
 )
@@ -34,15 +35,17 @@ func (s *pieceStore) row(key RowKey) ([]byte, bool) { return s.rows[key], true }
 func (s *pieceStore) serve(m *Monitor) {
 	m.CutAt(s.cuts)
 	m.Consult(s.row)
-	m.Use(&PieceCache{Read: func(id PieceID) []byte { return s.pieces[id.Number] }})
+	m.Use(&piece.Cache{Read: func(id piece.ID) []byte { return s.pieces[id.Number] }})
 }
 
 // fill gives m every piece, so that no reads count against its portion.
 func (s *pieceStore) fill(m *Monitor) {
-	for number, piece := range s.pieces {
-		m.PieceCache().Put(number, piece)
+	cache := m.PieceCache()
+	for number, b := range s.pieces {
+		cache.Put(number, b)
 	}
-	m.pieces.readBytes = 0
+	m.pieces.Begin()
+	m.Use(cache)
 }
 
 // foldElsewhere folds an event as a new host would, which fetches pieces only when it lacks one. It returns how often that was.
@@ -50,7 +53,7 @@ func (s *pieceStore) foldElsewhere(t *testing.T, m *Monitor, e *event.Event, eve
 	t.Helper()
 	s.save(m)
 	fetched := map[RowKey]bool{}
-	for state, cache := stateOf(m), new(PieceCache); ; fetches++ {
+	for state, cache := stateOf(m), new(piece.Cache); ; fetches++ {
 		if err := m.Load(m.rules, "k", state); err != nil {
 			t.Fatal(err)
 		}
@@ -63,7 +66,7 @@ func (s *pieceStore) foldElsewhere(t *testing.T, m *Monitor, e *event.Event, eve
 		if result := m.Fold(e, 0, timeout); (result == Abandoned) != m.Lacks() {
 			t.Fatalf("result %d, and lacking a piece: %t", result, m.Lacks())
 		} else if result != Abandoned {
-			cache.Read = func(id PieceID) []byte { return s.pieces[id.Number] }
+			cache.Read = func(id piece.ID) []byte { return s.pieces[id.Number] }
 			m.Consult(s.row)
 			return fetches
 		}
@@ -79,8 +82,8 @@ func (s *pieceStore) foldElsewhere(t *testing.T, m *Monitor, e *event.Event, eve
 // wantSmallState requires that the bulk of what m has taken in is in pieces.
 func wantSmallState(t *testing.T, m *Monitor) {
 	t.Helper()
-	if size := len(stateOf(m)); size > 4*largeState || m.pieces.bytes < promisedBytes {
-		t.Errorf("the state has %d bytes, and its pieces %d", size, m.pieces.bytes)
+	if size := len(stateOf(m)); size > 4*largeState || m.pieces.Bytes() < promisedBytes {
+		t.Errorf("the state has %d bytes, and its pieces %d", size, m.pieces.Bytes())
 	}
 }
 
@@ -163,7 +166,7 @@ func TestFullClocksGoApartWhileTheyWait(t *testing.T) {
 func TestPiecesAreBoundedAfterThePromisedEvents(t *testing.T) {
 	m := load(t, compile(t, "when: t as t; require: a as x; where: x.v < t.v"), nil)
 	m.WriteAtMost(AbridgedValues) // a cut would drop this piece, which nothing needs
-	m.commit(m.appendPiece(piece{size: maxPieceBytes + 1}))
+	m.commit(m.appendPiece(maxPieceBytes+1, 0))
 	for seq := 1; seq <= promisedEvents+2; seq++ {
 		if seq == promisedEvents {
 			foldAll(m, script(`x:1 a {"v":1}`))
@@ -177,7 +180,7 @@ func TestPiecesAreBoundedAfterThePromisedEvents(t *testing.T) {
 }
 
 func TestAnotherPieceOfTheSameNumberIsNotUsed(t *testing.T) {
-	r, cache := compile(t, "when: t as t; require: a as x; where: x.v < t.v"), new(PieceCache)
+	r, cache := compile(t, "when: t as t; require: a as x; where: x.v < t.v"), new(piece.Cache)
 	fold := func(state []byte, events string) *Monitor {
 		m := load(t, r, state)
 		m.Use(cache)

@@ -14,8 +14,6 @@ import (
 const (
 	// verdictOverhead is about the size of a verdict without its texts.
 	verdictOverhead = 32
-	// readOverhead is what reading a piece from a disk costs besides its bytes, in the same unit.
-	readOverhead = 2 << 10
 	// expiryWork is what one Expire spends on waiters, however few verdicts they have.
 	expiryWork = 4_000_000
 	// atOnce is the deadline of an instance that is answered, and waits only for room for its verdict.
@@ -27,7 +25,7 @@ const (
 func (m *Monitor) Portion(bytes int) { m.portion = bytes }
 
 func (m *Monitor) portionFull() bool {
-	return m.portion > 0 && m.out.bytes+m.pieces.readBytes >= m.portion
+	return m.portion > 0 && m.out.bytes+m.pieces.ReadBytes() >= m.portion
 }
 
 // putsOff is portionFull for a caller with work in hand, which it then leaves for resume.
@@ -50,7 +48,7 @@ func (m *Monitor) resume() {
 func (m *Monitor) releaseFor(q question) {
 	m.watch()
 	m.releaseReady()
-	if q.since != 0 && m.current.putOff && m.waiting.count > 0 && len(m.waiting.ready) > 0 && !m.search.stopped() {
+	if q.since != 0 && m.current.putOff && m.waiting.count > 0 && len(m.waiting.ready) > 0 && !m.work.Stopped() {
 		m.leaveBookmark(q)
 	}
 	m.spreadDrops()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -64,8 +65,8 @@ func TestAPortionOfNeedsReadsFewPieces(t *testing.T) {
 	var home pieceStore
 	home.save(m)
 	m, reads := load(t, m.rules, stateOf(m)), 0
-	m.Use(&PieceCache{Read: func(id PieceID) []byte { reads++; return home.pieces[id.Number] }})
-	m.Portion(readOverhead)
+	m.Use(&piece.Cache{Read: func(id piece.ID) []byte { reads++; return home.pieces[id.Number] }})
+	m.Portion(piece.ReadOverhead)
 	if needs := m.Needs(); len(needs) != 1 || needs[0].Source != "gap1" || reads != 2 {
 		t.Errorf("%d reads gave %v", reads, needs)
 	}

@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 )
 
 // Each share chooses the ports that it would choose alone, from the steps that it can tell apart. A cut has those of all.
@@ -14,23 +16,23 @@ import (
 func (c *cutter) findViews() {
 	h := &c.history
 	c.owners, c.changes, c.numbers = *c.ownersOfFacts(len(h.facts)), make([]shareSet, len(h.steps)), map[string]int32{}
-	c.search.owners = owners{} // the cut's will lack the repeats
+	c.derived.owners = owners{} // the cut's will lack the repeats
 	runs := map[runKey]run{}
 	for i := range int32(len(h.steps)) {
 		s := &h.steps[i]
-		if c.changes[i] = c.allShares(); i == 0 || len(c.rules.Shares) <= 1 || c.search.stopped() {
+		if c.changes[i] = c.allShares(); i == 0 || len(c.rules.Shares) <= 1 || c.work.Stopped() {
 			continue
 		}
 		c.changes[i] = c.changedPasts(i)
 		for share := range c.changes[i].each() {
 			delete(runs, runKey{s.source, share})
 		}
-		for share := range c.owners.of(int(s.fact)).each() {
+		for share := range c.owners.of(h.FactAt(i)).each() {
 			switch {
-			case s.detached || !c.repeats(runs, runKey{s.source, share}, int(s.fact)):
+			case s.detached || !c.repeats(runs, runKey{s.source, share}, h.FactAt(i)):
 				c.changes[i] |= share
 			case int(i) < c.steps:
-				c.owners.factsOf(share).drop(int(s.fact))
+				c.owners.factsOf(share).Drop(h.FactAt(i))
 			}
 		}
 	}
@@ -40,21 +42,17 @@ func (c *cutter) findViews() {
 func (c *cutter) changedPasts(i int32) shareSet {
 	h, s := &c.history, &c.history.steps[i]
 	changed := c.unresolved(i).differences(c.unresolved(s.previous))
-	for band := int(s.facts-1) / bandSize; s.tag&edgeBits != 0 && band >= 0 && c.owners.any&^changed != 0; band-- {
-		var added row
-		column := h.column(band, nil)
-		h.gather(&added, column, h.linksOf(i))
-		before := h.rowAt(column, s.previous)
-		set(added[:]).remove(h.rows[before][:])
+	for band := (h.FactsBelow(int(i)+1) - 1) / bitset.BandSize; s.tag&edgeBits != 0 && band >= 0 && c.owners.any&^changed != 0; band-- {
+		added := h.Added(h.LinksOf(i), s.previous, band)
 		changed |= c.owners.ofAny(&added, band, c.owners.any&^changed)
-		c.search.visits += bandBlocks
+		c.work.Visit(bitset.BandBlocks)
 	}
 	return changed
 }
 
 // unresolved returns a step's haze, without the covers that a vague one has in its own past.
 func (c *cutter) unresolved(step int32) haze {
-	return slices.DeleteFunc(slices.Clone(c.history.hazeOf(step)), func(b blur) bool { return b.cover >= 0 && c.history.reaches(step, int(b.cover)) })
+	return slices.DeleteFunc(slices.Clone(c.history.hazeOf(step)), func(b blur) bool { return b.cover >= 0 && c.history.Reaches(step, int(b.cover)) })
 }
 
 // run is the latest facts of a source that are all alike to a share.
@@ -70,7 +68,7 @@ func (c *cutter) repeats(runs map[runKey]run, key runKey, f int) bool {
 	roles := slices.DeleteFunc(slices.Clone(c.format.keptOf(c.typeOf(f)).Roles), func(role *rules.Role) bool { return !key.share.has(role.Rule) })
 	r, enough := runs[key], c.rules.CopiesOf(roles)
 	differs := func(role *rules.Role) bool {
-		matches := max(c.markOf(f, role.Index).truth(guardLayer), c.markOf(r.first, role.Index).truth(guardLayer)) != rules.False
+		matches := max(c.markOf(f, role.Index).Truth(search.Guard), c.markOf(r.first, role.Index).Truth(search.Guard)) != rules.False
 		return matches && c.kindOf(role.Term, f) != c.kindOf(role.Term, r.first)
 	}
 	if enough == 0 || r.length == 0 || c.isOld(f) || c.typeOf(f) != c.typeOf(r.first) || slices.ContainsFunc(roles, differs) {
@@ -93,8 +91,8 @@ func (c *cutter) seenBy(share shareSet) []int32 {
 
 func (c *cutter) addPort(step int32) {
 	if step != 0 && int(step) < c.steps {
-		c.ports.add(int(step))
-		c.stays.add(int(c.history.steps[step].source))
+		c.ports.Add(int(step))
+		c.stays.Add(int(c.history.steps[step].source))
 	}
 }
 
@@ -102,12 +100,12 @@ func (c *cutter) addPort(step int32) {
 // kept whole. Each port may cost every share some facts, so the open triggers of shadow rules yield to a live share too.
 func (c *cutter) divideAndKeep() {
 	for again := true; again; {
-		if c.divide(); c.search.stopped() {
+		if c.divide(); c.work.Stopped() {
 			return
 		}
 		c.keepFacts()
 		switch shadows := c.shadowShares(); {
-		case c.search.stopped():
+		case c.work.Stopped():
 			return
 		case c.crowded&c.lavish != 0:
 			c.frugal |= c.crowded & c.lavish
@@ -149,21 +147,21 @@ func (c *cutter) divideWith(liveCuts, shadowCuts, factsPerZone int) bool {
 	}
 	c.findFutures()
 	c.findZones()
-	if c.search.stopped() || c.cut.facts == 0 || factsPerZone == 0 {
+	if c.work.Stopped() || c.cut.facts == 0 || factsPerZone == 0 {
 		return true
 	}
 	for share := range (c.allShares() &^ c.shadowShares()).each() {
-		var zones set
-		for f := range c.owners.factsOf(share).members() {
+		var zones bitset.Set
+		for f := range c.owners.factsOf(share).Members() {
 			if f < c.cut.facts {
-				zones.add(int(c.zoneOf[f]))
+				zones.Add(int(c.zoneOf[f]))
 			}
 		}
-		if (zones.count()-c.instances.count)*factsPerZone > c.sizes.Facts {
+		if (zones.Count()-c.instances.count)*factsPerZone > c.sizes.Facts {
 			return false
 		}
 	}
-	return int(slices.Max(c.zoneOf[:c.cut.facts]))-c.instances.count <= c.sizes.Facts && c.stays.count() <= maxSources*3/4
+	return int(slices.Max(c.zoneOf[:c.cut.facts]))-c.instances.count <= c.sizes.Facts && c.stays.Count() <= maxSources*3/4
 }
 
 // pinTriggers makes ports of those of open instances. Without that an answer may be hazy, and "unlinked" can't tell the trigger's past.
@@ -173,7 +171,7 @@ func (c *cutter) pinTriggers() {
 		if g.fact == none || int(g.fact) >= c.facts {
 			continue
 		}
-		switch rule, step := c.rules.Rules[g.rules[i-g.first]], c.history.facts[g.fact].step; {
+		switch rule, step := c.rules.Rules[g.rules[i-g.first]], c.history.StepOf(int(g.fact)); {
 		case !c.unpinned.has(rule) && !c.history.steps[step].detached:
 			c.addPort(step)
 			c.pinning |= shareOf(rule)
@@ -183,11 +181,11 @@ func (c *cutter) pinTriggers() {
 	}
 	c.pay()
 	for _, v := range c.owed {
-		c.stays.add(v.trigger.source)
+		c.stays.Add(v.trigger.source)
 	}
 	for _, h := range c.doubts.open() {
 		if h.trigger.seq > 0 {
-			c.stays.add(h.trigger.source)
+			c.stays.Add(h.trigger.source)
 		}
 	}
 }
@@ -196,7 +194,7 @@ func (c *cutter) pinTriggers() {
 func (c *cutter) choosePorts(share shareSet, idleCuts int) {
 	h, first, old := &c.history, c.seenBy(share), 0
 	for i := range c.steps {
-		if int(first[i]) == i && (!h.steps[i].detached || c.owners.factsOf(share).has(int(h.steps[i].fact))) {
+		if int(first[i]) == i && (!h.steps[i].detached || c.owners.factsOf(share).Has(h.FactAt(int32(i)))) {
 			old++
 		}
 	}
@@ -213,7 +211,7 @@ func (c *cutter) choosePorts(share shareSet, idleCuts int) {
 	}
 	c.pinAwaited(first)
 	for _, source := range c.likelySources(share, first, idleCuts) {
-		c.stays.add(source)
+		c.stays.Add(source)
 		c.addPort(first[h.sources[source].last])
 	}
 }
@@ -223,9 +221,9 @@ func (c *cutter) pinAwaited(first []int32) {
 	h, room := &c.history, c.sizes.Gaps
 	for _, w := range slices.Backward(c.waiting.waiters) {
 		for edge, ok := w.at, !w.left; ok; edge, ok = w.edges.next(c.Monitor) {
-			c.stays.add(edge.source)
+			c.stays.Add(edge.source)
 			step := first[h.stepAt(edge)]
-			if w.deadline == 0 && int(step) < c.steps && step != 0 && !c.ports.has(int(step)) {
+			if w.deadline == 0 && int(step) < c.steps && step != 0 && !c.ports.Has(int(step)) {
 				if room--; room < 0 {
 					continue
 				}
@@ -234,7 +232,7 @@ func (c *cutter) pinAwaited(first []int32) {
 		}
 	}
 	for at := range c.waiting.missing {
-		c.stays.add(at.source)
+		c.stays.Add(at.source)
 		c.addPort(first[h.stepAt(at)])
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/effort"
+	"rove.example/rove/internal/engine/order"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 )
@@ -168,25 +170,6 @@ const (
 	allFlags     = 1<<iota - 1
 )
 
-// mark holds a fact's truth values for one role, two bits for each layer. The layers after the
-// first only prune searches: they depend on the fact's past alone, so they are worked out once.
-type mark byte
-
-type layer int
-
-const (
-	guardLayer  layer = iota // the term's guard
-	prefixLayer              // and a match of the term's Prefix plan ends here
-	wholeLayer               // and a match of its Whole plan ends here
-	layers
-
-	sureMark = mark(rules.True | rules.True<<2 | rules.True<<4)
-)
-
-func newMark(guard, prefix, whole rules.Truth) mark { return mark(guard | prefix<<2 | whole<<4) }
-
-func (k mark) truth(l layer) rules.Truth { return rules.Truth(k>>(2*l)) & 3 }
-
 // begin returns the log with a new record's tag.
 func (m *Monitor) begin(tag byte) []byte {
 	if len(m.log) == 0 {
@@ -207,7 +190,7 @@ func withRoom(log []byte, n int) []byte {
 // commit takes the log with the records that were appended to it.
 func (m *Monitor) commit(log []byte) {
 	m.log = log
-	m.search.visits += recordWork
+	m.work.Visit(effort.Record)
 	if err := m.decode(); err != nil {
 		panic("monitor: cannot decode its own record: " + err.Error())
 	}
@@ -242,9 +225,9 @@ func (m *Monitor) writeReady(kind byte) {
 	if kind == markedFact {
 		c.results = m.setResultsApart(appendResults(c.results[:0], c.marks), false)
 	}
-	tag, l := kind, links{c.steps, c.links.spelled}
+	tag, l := kind, order.Links{Steps: c.steps, Spelled: c.spelled}
 	if kind != blindStep && len(c.steps) > 0 {
-		tag |= l.tag(len(h.steps) - 1)
+		tag |= tagOfLinks(l, len(h.steps)-1)
 	}
 	if c.newHaze || tag != 0 && len(c.haze) > 0 {
 		m.log = c.haze.append(m.begin(tagHaze))
@@ -256,7 +239,7 @@ func (m *Monitor) writeReady(kind byte) {
 	if !c.waited {
 		b = m.format.appendDigest(b, c.digest)
 	}
-	b = l.append(b, tag, len(h.steps)-1)
+	b = appendLinks(b, l, tag, len(h.steps)-1)
 	if kind == sureFact || kind == markedFact {
 		b = codec.Uint(b, c.typ.Index)
 		if kind == markedFact {
@@ -267,28 +250,28 @@ func (m *Monitor) writeReady(kind byte) {
 	m.commit(b)
 }
 
-// tag returns the edgeBits for the links of the step after latest.
-func (l links) tag(latest int) byte {
+// tagOfLinks returns the edgeBits for the links of the step after latest.
+func tagOfLinks(l order.Links, latest int) byte {
 	switch {
-	case l.spelled != nil:
+	case l.Spelled != nil:
 		return spelledSet
-	case len(l.steps) == 0:
+	case len(l.Steps) == 0:
 		return 0
-	case len(l.steps) == 1 && int(l.steps[0]) == latest:
+	case len(l.Steps) == 1 && int(l.Steps[0]) == latest:
 		return latestEdge
 	}
 	return listedEdge
 }
 
-func (l links) append(b []byte, tag byte, latest int) []byte {
+func appendLinks(b []byte, l order.Links, tag byte, latest int) []byte {
 	switch tag & edgeBits {
 	case listedEdge:
-		b = codec.Uint(b, len(l.steps))
-		for _, s := range l.steps {
+		b = codec.Uint(b, len(l.Steps))
+		for _, s := range l.Steps {
 			b = codec.Uint(b, latest-int(s))
 		}
 	case spelledSet:
-		for _, word := range l.spelled {
+		for _, word := range l.Spelled {
 			b = codec.Fixed64(b, word)
 		}
 	}
@@ -384,12 +367,12 @@ func (e *edgeReader) next(m *Monitor) (place, bool) {
 	}
 	text := m.log
 	if e.piece != none {
-		text = m.pieceBytes(e.piece)
+		text = m.pieces.Get(e.piece)
 	}
 	if e.offset >= len(text) {
 		return place{}, false
 	}
-	m.search.visits += edgeReadWork
+	m.work.Visit(edgeReadWork)
 	r := codec.NewReader(text[e.offset:])
 	e.source += r.Below(len(m.history.sources) - e.source)
 	at := place{e.source, r.Uint()}

@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 )
 
 // A record has a byte for each term of its event's type: a fact's marks, or a waiter's guards. With thousands of terms
@@ -40,25 +41,25 @@ func (m *Monitor) readResults(r *codec.Reader, n int) results {
 		return results{inline: r.Take(n), piece: none}
 	}
 	tag := r.Byte()
-	number := m.pieces.readNumber(r)
-	if number != none && m.pieces.list[m.pieces.find(number)].size != n {
+	number := m.pieces.ReadNumber(r)
+	if p, found := m.pieces.Find(number); found && p.Size != n {
 		r.Fail()
 	}
 	return results{piece: number, trigger: tag == triggerResultsApart}
 }
 
 // markOf returns the mark of fact f for a kept role of its type. It means nothing if m then Lacks a piece.
-func (m *Monitor) markOf(f, role int) mark {
+func (m *Monitor) markOf(f, role int) search.Mark {
 	switch fact := &m.history.facts[f]; {
 	case fact.marksPiece != 0:
-		if marks := m.pieceBytes(int(fact.marksPiece) - 1); marks != nil {
-			return mark(marks[role])
+		if marks := m.pieces.Get(int(fact.marksPiece) - 1); marks != nil {
+			return search.Mark(marks[role])
 		}
 		return 0
 	case fact.marks != 0:
-		return mark(m.log[int(fact.marks)+role])
+		return search.Mark(m.log[int(fact.marks)+role])
 	}
-	return sureMark
+	return search.SureMark
 }
 
 // recallGuards gives the current event the guards of a waiter's record.
@@ -67,7 +68,7 @@ func (m *Monitor) recallGuards(r *codec.Reader) {
 	stored := m.readResults(r, len(c.typ.Roles))
 	guards := stored.inline
 	if stored.piece != none {
-		guards = m.pieceBytes(stored.piece)
+		guards = m.pieces.Get(stored.piece)
 	}
 	for i, role := range c.typ.Roles {
 		guard := rules.False
@@ -76,10 +77,10 @@ func (m *Monitor) recallGuards(r *codec.Reader) {
 		}
 		c.guards = append(c.guards, guard)
 	}
-	m.search.visits += int64(len(c.guards))
+	m.work.Visit(len(c.guards))
 }
 
-func appendResults[T mark | rules.Truth](b []byte, results []T) []byte {
+func appendResults[T search.Mark | rules.Truth](b []byte, results []T) []byte {
 	for _, result := range results {
 		b = append(b, byte(result))
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -123,7 +124,7 @@ func (c *cutter) likelySources(share shareSet, first []int32, idleCuts int) (lik
 		case int(c.cut.ages[i].idle) < len(c.cut.coming) || !c.ledger.mayRetire(i):
 			likely = append(likely, i)
 		case s.top > s.ready: // it stays for as long as something waits
-		case !strings.HasPrefix(s.name, forebears) && (!processes[process] || !followed.has(int(first[s.last]))):
+		case !strings.HasPrefix(s.name, forebears) && (!processes[process] || !followed.Has(int(first[s.last]))):
 			idle = append(idle, i)
 		}
 		processes[process] = process != ""
@@ -135,9 +136,9 @@ func (c *cutter) likelySources(share shareSet, first []int32, idleCuts int) (lik
 	for _, i := range idle {
 		count := &others
 		switch last := int(first[h.sources[i].last]); {
-		case !followed.has(last) && branches.has(last):
+		case !followed.Has(last) && branches.Has(last):
 			count = &twigs
-		case !followed.has(last):
+		case !followed.Has(last):
 			count = &flows
 		case h.sources[i].ready > 1:
 			count = &regulars
@@ -150,22 +151,22 @@ func (c *cutter) likelySources(share shareSet, first []int32, idleCuts int) (lik
 }
 
 // findEnds returns the steps that are not near the end of a flow, and those that lie just beside a flow which has recent steps.
-func (c *cutter) findEnds(share shareSet, first []int32) (followed, beside set) {
+func (c *cutter) findEnds(share shareSet, first []int32) (followed, beside bitset.Set) {
 	const near = 3
-	var live set
+	var live bitset.Set
 	height := make([]int8, len(c.parents))
-	followed.add(0)
+	followed.Add(0)
 	for i, parents := range slices.Backward(c.parents) {
 		if int(first[i]) != i {
 			continue
 		}
 		vague := c.history.hazeOf(int32(i)).of(share).isVague()
-		if vague || live.has(i) || height[i] == near {
-			followed.add(i)
+		if vague || live.Has(i) || height[i] == near {
+			followed.Add(i)
 		}
 		for _, p := range parents {
-			if p = first[p]; !vague && (i >= c.steps || live.has(i)) {
-				live.add(int(p))
+			if p = first[p]; !vague && (i >= c.steps || live.Has(i)) {
+				live.Add(int(p))
 			} else if !vague {
 				height[p] = max(height[p], min(height[i]+1, near))
 			}
@@ -180,10 +181,10 @@ func (c *cutter) findEnds(share shareSet, first []int32) (followed, beside set) 
 				nearness[i] = least
 			}
 		}
-		if live.has(i) {
+		if live.Has(i) {
 			nearness[i] = near + 1
 		} else if nearness[i] > 0 {
-			beside.add(i)
+			beside.Add(i)
 		}
 	}
 	return followed, beside
@@ -194,7 +195,7 @@ func (r *renumbering) retireSources() {
 	h := &r.history
 	digests := map[int32][]digest{}
 	for _, d := range h.recent {
-		if !r.stays.has(int(d.source)) {
+		if !r.stays.Has(int(d.source)) {
 			digests[d.source] = append(digests[d.source], d)
 		}
 	}
@@ -203,7 +204,7 @@ func (r *renumbering) retireSources() {
 	var next int32
 	saved := 0
 	for i, s := range h.sources {
-		if r.newSource[i] = none; r.stays.has(i) {
+		if r.newSource[i] = none; r.stays.Has(i) {
 			if r.newSource[i], next = next, next+1; i < r.ledger.sources {
 				saved++
 			}
@@ -296,7 +297,7 @@ func (a *anchoring) addToProcess(name string, generation *retiree) {
 // lastExact returns a source's latest step that is recent or a port, or 0.
 func (c *cutter) lastExact(s *source) int32 {
 	step := s.last
-	for step != 0 && int(step) < c.steps && !c.ports.has(int(step)) {
+	for step != 0 && int(step) < c.steps && !c.ports.Has(int(step)) {
 		step = c.history.steps[step].previous
 	}
 	return step
@@ -304,7 +305,7 @@ func (c *cutter) lastExact(s *source) int32 {
 
 // sees reports whether such a step has a zone in its past.
 func (c *cutter) sees(step, zone int32) bool {
-	return zone >= 0 && c.history.reaches(step, c.zones[zone].witness)
+	return zone >= 0 && c.history.Reaches(step, c.zones[zone].witness)
 }
 
 func (a *anchoring) finish() {
@@ -313,7 +314,7 @@ func (a *anchoring) finish() {
 	for _, old := range slices.Backward(a.cut.anchors) {
 		z := a.zoneOf[old.fact]
 		if a.idByZone[z] != old.id {
-			if a.zones[z].ports == emptyTree || aliases == maxAliases {
+			if a.zones[z].ports == bitset.EmptyTree || aliases == maxAliases {
 				continue
 			}
 			aliases++

@@ -6,6 +6,10 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/lists"
+	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/order"
+	"rove.example/rove/internal/engine/search"
 )
 
 // A cut gives new numbers to the sources, steps and facts that stay. It changes just what a compaction reads,
@@ -30,15 +34,15 @@ type renumbering struct {
 const maxOldLinks = 1 << 20
 
 func (c *cutter) rewrite() {
-	facts := make(set, blocksFor(c.facts))
+	facts := make(bitset.Set, bitset.BlocksFor(c.facts))
 	for _, kept := range c.kept {
-		facts.include(kept)
+		facts.Include(kept)
 	}
 	for _, z := range c.zones {
-		facts.add(z.witness)
+		facts.Add(z.witness)
 	}
-	for f := range facts.members() {
-		c.stays.add(int(c.history.steps[c.history.facts[f].step].source))
+	for f := range facts.Members() {
+		c.stays.Add(int(c.history.steps[c.history.StepOf(f)].source))
 	}
 	r := renumbering{cutter: c}
 	old, ok := r.layOut(facts)
@@ -46,23 +50,23 @@ func (c *cutter) rewrite() {
 		return
 	}
 	bodies := map[int32]body{}
-	for f := range facts.members() {
-		bodies[c.history.facts[f].step] = c.narrowedFact(f)
+	for f := range facts.Members() {
+		bodies[c.history.StepOf(f)] = c.narrowedFact(f)
 	}
 	c.fileBlocks()
 	r.retireSources()
 	r.rewriteWaiters()
-	if c.search.abandoned {
+	if c.work.Abandoned() {
 		return
 	}
 	r.rewriteSteps(old, bodies)
 	r.renumberSources()
 	r.renumberFacts()
-	c.cut.steps, c.cut.facts, c.cut.coming[1] = 1+len(old), facts.count(), c.cut.coming[1]-c.steps+1+len(old)
+	c.cut.steps, c.cut.facts, c.cut.coming[1] = 1+len(old), facts.Count(), c.cut.coming[1]-c.steps+1+len(old)
 }
 
 // layOut lists the steps of the new cut, and numbers all steps and facts.
-func (r *renumbering) layOut(facts set) (old []oldStep, ok bool) {
+func (r *renumbering) layOut(facts bitset.Set) (old []oldStep, ok bool) {
 	h := &r.history
 	r.newStep, r.newFact = make([]int32, len(h.steps)), make([]int32, len(h.facts))
 	vague := map[int32]int{} // by source, its latest step if that is vague
@@ -72,17 +76,17 @@ func (r *renumbering) layOut(facts set) (old []oldStep, ok bool) {
 		s := &h.steps[i]
 		r.newStep[i] = none
 		switch at, begun := vague[s.source]; {
-		case r.ports.has(int(i)) && !s.detached:
+		case r.ports.Has(int(i)) && !s.detached:
 			delete(vague, s.source)
 			changed[s.source] = 0
-		case s.detached || !r.stays.has(int(s.source)):
+		case s.detached || !r.stays.Has(int(s.source)):
 		case begun && (r.changes[i]&^changed[s.source] == 0 || len(old) > maxSteps/4):
 			old[at].through = i
 		default:
 			vague[s.source], old = len(old), append(old, oldStep{was: i, vague: true, through: i})
 			changed[s.source] |= r.changes[i]
 		}
-		if r.ports.has(int(i)) || facts.has(int(s.fact)) {
+		if r.ports.Has(int(i)) || facts.Has(h.FactAt(i)) {
 			old = append(old, oldStep{was: i})
 			r.newStep[i] = int32(len(old))
 		}
@@ -92,7 +96,7 @@ func (r *renumbering) layOut(facts set) (old []oldStep, ok bool) {
 	}
 	var next int32
 	for f := range h.facts {
-		if r.newFact[f] = none; f >= r.facts || facts.has(f) {
+		if r.newFact[f] = none; f >= r.facts || facts.Has(f) {
 			r.newFact[f], next = next, next+1
 		}
 	}
@@ -101,17 +105,17 @@ func (r *renumbering) layOut(facts set) (old []oldStep, ok bool) {
 
 // link gives the steps of the new cut the fewest parents that keep their order.
 func (r *renumbering) link(old []oldStep) bool {
-	width, links := blocksFor(1+len(old)), 0
-	pasts, all := make([]tree, r.steps), newForest(1+len(old))
-	var ports, left, past set
-	pastOf := func(step int32) set { // it is valid until the next call
-		past = past.emptied(width)
-		all.spell(past, pasts[step])
+	width, links := bitset.BlocksFor(1+len(old)), 0
+	pasts, all := make([]bitset.Tree, r.steps), bitset.NewForest(1+len(old))
+	var ports, left, past bitset.Set
+	pastOf := func(step int32) bitset.Set { // it is valid until the next call
+		past = past.Emptied(width)
+		all.Spell(past, pasts[step])
 		return past
 	}
-	var earlier []tree
+	var earlier []bitset.Tree
 	var members []int
-	for i := int32(1); int(i) < r.steps && !r.search.stopped(); i++ {
+	for i := int32(1); int(i) < r.steps && !r.work.Stopped(); i++ {
 		earlier, members = earlier[:0], members[:0]
 		for _, p := range r.parents[i] {
 			if earlier = append(earlier, pasts[p]); r.newStep[p] != none {
@@ -119,24 +123,24 @@ func (r *renumbering) link(old []oldStep) bool {
 			}
 			r.noteRow()
 		}
-		pasts[i] = all.union(earlier, members)
-		if r.ports.has(int(i)) && !r.history.steps[i].detached {
-			ports.add(int(r.newStep[i]))
+		pasts[i] = all.Union(earlier, members)
+		if r.ports.Has(int(i)) && !r.history.steps[i].detached {
+			ports.Add(int(r.newStep[i]))
 		}
 	}
 	for i := range old {
 		s := &old[i]
 		if left = append(left[:0], pastOf(s.was)...); s.vague {
-			left.retain(ports)
+			left.Retain(ports)
 		}
-		for left = left.trimmed(); len(left) > 0; left = left.trimmed() {
-			p := newestIn(len(left)-1, left[len(left)-1])
+		for left = left.Trimmed(); len(left) > 0; left = left.Trimmed() {
+			p := bitset.NewestIn(len(left)-1, left[len(left)-1])
 			s.parents = append(s.parents, int32(p))
-			left.drop(p)
-			left.remove(pastOf(old[p-1].was))
+			left.Drop(p)
+			left.Remove(pastOf(old[p-1].was))
 			r.noteRow()
 		}
-		if links += len(s.parents); links > maxOldLinks || r.search.stopped() {
+		if links += len(s.parents); links > maxOldLinks || r.work.Stopped() {
 			return false
 		}
 	}
@@ -153,15 +157,15 @@ type body struct {
 func (c *cutter) narrowedFact(f int) body {
 	typ := c.typeOf(f)
 	marks, tag := make([]byte, c.format.keptOf(typ).Span), byte(sureFact)
-	var read set
+	var read bitset.Set
 	for i, role := range typ.Roles[:len(marks)] {
-		if c.kept[role.Term.Index].has(f) {
+		if c.kept[role.Term.Index].Has(f) {
 			marks[i] = byte(c.markOf(f, i))
 			for _, slot := range role.Slots {
-				read.add(slot)
+				read.Add(slot)
 			}
 		}
-		if role.Kept() && mark(marks[i]) != sureMark {
+		if role.Kept() && search.Mark(marks[i]) != search.SureMark {
 			tag = markedFact
 		}
 	}
@@ -175,7 +179,7 @@ func (c *cutter) narrowedFact(f int) body {
 	}
 	for slot := range typ.Paths {
 		value := r.Bytes()
-		if !read.has(slot) {
+		if !read.Has(slot) {
 			value = nil
 		}
 		b = codec.Bytes(b, value)
@@ -185,7 +189,7 @@ func (c *cutter) narrowedFact(f int) body {
 
 // storedMarks is setResultsApart for a fact, whose piece stays if it has those marks.
 func (c *cutter) storedMarks(f int, marks []byte) []byte {
-	if number := int(c.history.facts[f].marksPiece) - 1; number != none && slices.Equal(c.pieceBytes(number), marks) {
+	if number := int(c.history.facts[f].marksPiece) - 1; number != none && slices.Equal(c.pieces.Get(number), marks) {
 		return codec.Uint([]byte{resultsApart}, number)
 	}
 	return c.setResultsApart(marks, false)
@@ -205,7 +209,7 @@ func (r *renumbering) rewriteWaiters() {
 	waiters := r.waiting.waiters
 	records := make([]body, len(waiters))
 	for i := range waiters {
-		if waiters[i].left || r.search.stopped() {
+		if waiters[i].left || r.work.Stopped() {
 			continue
 		}
 		start, values := waiters[i].body.start, r.recall(i)
@@ -222,7 +226,7 @@ func (r *renumbering) rewriteWaiters() {
 		records[i] = body{tag, append(codec.Uint(b, len(edges)), encoded...)}
 	}
 	for i, record := range records {
-		if w := &waiters[i]; !w.left && !r.search.abandoned {
+		if w := &waiters[i]; !w.left && !r.work.Abandoned() {
 			w.start = r.stash([]byte{record.tag}).start
 			w.at, w.body, w.relinked = r.newPlace(w.at), r.stash(record.bytes), span{}
 		}
@@ -241,7 +245,7 @@ func (r *renumbering) witnessOf(zone int32) int32 {
 
 func (r *renumbering) rewriteSteps(old []oldStep, bodies map[int32]body) {
 	h := &r.history
-	made := history{steps: []step{{fact: none}}}
+	made := history{steps: []step{{}}}
 	last := make([]int32, len(h.sources))
 	add := func(s step, blurs haze) {
 		if s.previous, s.haze = 0, made.addHaze(blurs); !s.detached {
@@ -252,7 +256,7 @@ func (r *renumbering) rewriteSteps(old []oldStep, bodies map[int32]body) {
 	}
 	for _, o := range old {
 		s, blurs := h.steps[o.was], r.newHaze(o.was)
-		s.detached = !o.vague && (s.detached || !r.ports.has(int(o.was)))
+		s.detached = !o.vague && (s.detached || !r.ports.Has(int(o.was)))
 		if o.vague {
 			s.tag, s.body, blurs = 0, span{}, nil
 			for _, z := range r.covers[o.through] {
@@ -261,8 +265,6 @@ func (r *renumbering) rewriteSteps(old []oldStep, bodies map[int32]body) {
 		} else {
 			s.tag, s.body = bodies[o.was].tag, r.stash(bodies[o.was].bytes)
 		}
-		s.links = span{uint32(len(made.parents)), uint32(len(made.parents) + len(o.parents))}
-		made.parents = append(made.parents, o.parents...)
 		add(s, blurs)
 	}
 	for i := int32(r.steps); int(i) < len(h.steps); i++ {
@@ -271,7 +273,14 @@ func (r *renumbering) rewriteSteps(old []oldStep, bodies map[int32]body) {
 	for i := range h.sources {
 		h.sources[i].last = last[i]
 	}
-	h.steps, h.parents, h.hazes = made.steps, made.parents, made.hazes
+	h.steps, h.hazes = made.steps, made.hazes
+	h.Reset(&r.work) // a compaction reads only the old steps' links from it
+	for _, o := range old {
+		h.AddStep()
+		for _, p := range o.parents {
+			h.AddParent(p)
+		}
+	}
 }
 
 func (r *renumbering) newHaze(step int32) (blurs haze) {
@@ -287,29 +296,29 @@ func (r *renumbering) relinked(i int32) step {
 	if s.tag&edgeBits == 0 {
 		return s
 	}
-	l := links{steps: r.current.steps[:0]}
-	if spelled := h.linksOf(i).spelled; spelled != nil {
-		before := int(h.steps[i-1].facts)
-		l.spelled = make(set, blocksFor(r.keptBelow(before)))
-		for f := range spelled.members() {
+	l := order.Links{Steps: r.current.steps[:0]}
+	if spelled := h.LinksOf(i).Spelled; spelled != nil {
+		before := h.FactsBelow(int(i))
+		l.Spelled = make(bitset.Set, bitset.BlocksFor(r.keptBelow(before)))
+		for f := range spelled.Members() {
 			if r.newFact[f] != none {
-				l.spelled.add(int(r.newFact[f]))
+				l.Spelled.Add(int(r.newFact[f]))
 			}
 		}
 	} else {
 		for _, p := range r.parents[i] {
 			if p != s.previous {
-				l.steps = append(l.steps, r.newStep[p])
+				l.Steps = append(l.Steps, r.newStep[p])
 			}
 		}
 	}
 	var fact []byte
-	if s.fact != none {
-		fact = r.log[r.factStart(int(s.fact)):s.body.end]
+	if s.isFact() {
+		fact = r.log[r.factStart(h.FactAt(i)):s.body.end]
 	}
 	latest := int(r.newStep[i]) - 1
-	s.tag = s.tag&factBits | l.tag(latest)
-	r.current.steps, r.current.encoded = l.steps, l.append(r.current.encoded[:0], s.tag, latest)
+	s.tag = s.tag&factBits | tagOfLinks(l, latest)
+	r.current.steps, r.current.encoded = l.Steps, appendLinks(r.current.encoded[:0], l, s.tag, latest)
 	s.body = r.stash(r.current.encoded, fact)
 	return s
 }
@@ -335,23 +344,23 @@ func (r *renumbering) renumberSources() {
 	sources, ages, names := h.sources, r.cut.ages, h.apartNames
 	h.sources, r.cut.ages, h.apartNames = sources[:0], ages[:0], names[:0]
 	for i := range sources {
-		if r.stays.has(i) {
+		if r.stays.Has(i) {
 			h.sources, r.cut.ages = append(h.sources, sources[i]), append(r.cut.ages, ages[i])
 		}
 	}
 	lapsed := h.lapses
 	h.lapses = nil
 	for i, l := range lapsed {
-		if r.stays.has(i) {
+		if r.stays.Has(i) {
 			*h.editLapses(int(r.newSource[i])) = *l
 		}
 	}
 	for _, name := range names {
-		if r.stays.has(name.source) {
+		if r.stays.Has(name.source) {
 			h.apartNames = append(h.apartNames, apartName{int(r.newSource[name.source]), name.piece})
 		}
 	}
-	h.recent = slices.DeleteFunc(h.recent, func(d digest) bool { return !r.stays.has(int(d.source)) })
+	h.recent = slices.DeleteFunc(h.recent, func(d digest) bool { return !r.stays.Has(int(d.source)) })
 	for i := range h.recent {
 		h.recent[i].source = r.newSource[h.recent[i].source]
 	}
@@ -385,17 +394,17 @@ func (r *renumbering) renumberFacts() {
 		r.instances.late[i].fact = int(r.newFact[r.instances.late[i].fact])
 	}
 	cut := &r.cut
-	cut.doubted, cut.standIns, cut.losses = r.doubted, map[member]standIn{}, nil
+	cut.doubted, cut.standIns, cut.losses = r.doubted, map[member]search.StandIn{}, nil
 	for rule, d := range cut.doubted {
 		cut.doubted[rule] = doubts{below: r.keptBelow(d.below)}
-		for f := range d.others.members() {
+		for f := range d.others.Members() {
 			if f < len(r.newFact) && r.newFact[f] != none {
-				cut.doubted[rule].others.add(int(r.newFact[f]))
+				cut.doubted[rule].others.Add(int(r.newFact[f]))
 			}
 		}
 	}
 	for at, s := range r.standIns {
-		if r.kept[at.term].has(at.fact) {
+		if r.kept[at.term].Has(at.fact) {
 			cut.standIns[member{int(r.newFact[at.fact]), at.term}] = s
 		}
 	}
@@ -404,7 +413,7 @@ func (r *renumbering) renumberFacts() {
 		if l.marker = 0; key.markerZone != none {
 			l.marker = 1 + int(r.witnessOf(int32(key.markerZone)))
 		}
-		l.fact, cut.losses = int(r.witnessOf(int32(key.zone))), withList(cut.losses, key.subject)
+		l.fact, cut.losses = int(r.witnessOf(int32(key.zone))), lists.Extend(cut.losses, key.subject)
 		cut.losses[key.subject] = append(cut.losses[key.subject], l)
 	}
 }
@@ -426,9 +435,7 @@ func (m *Monitor) dropSparePieces() {
 			used[number] = true
 		}
 	}
-	named := len(m.pieces.list)
-	if m.pieces.list = slices.DeleteFunc(m.pieces.list, func(p piece) bool { return !used[p.number] }); len(m.pieces.list) < named {
+	if m.pieces.Keep(used) {
 		m.compact()
-		m.pieces.dropped = true
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/oracle"
@@ -204,10 +205,10 @@ func TestWorkIsUnboundedWithinPromisedSizes(t *testing.T) {
 		e := newEvent("s", seq, []string{"a", "b"}[seq%2], fmt.Sprintf(`{"list":[%s-%d],"n":%[2]d}`, strings.Repeat("0,", 1000), seq))
 		m.Fold(&e, 0, timeout)
 	}
-	before := m.search.evaluator.Work
+	before := m.work.Charged()
 	foldAll(m, script(fmt.Sprintf(`x:1 t s:%d {"n":1}`, n)))
 	wantVerdicts(t, m, "r0 x:1 violated")
-	if work := m.search.evaluator.Work - before; work < 10*searchWork {
+	if work := m.work.Charged() - before; work < 10*effort.Search {
 		t.Errorf("the search took only %d units of work", work)
 	}
 }

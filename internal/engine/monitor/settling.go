@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
@@ -209,7 +210,8 @@ func (s settler) connect(status *doubtStatus) {
 	}
 	status.flags |= connected
 	s.update(*status)
-	s.search.forgetSelections() // see predatesConnector
+	s.search.ForgetTruths() // see predatesConnector
+	s.derived.forgetNotes()
 	for _, rule := range s.rules.Rules {
 		if s.rules.MayMissConnector(rule) && (s.hasOutsider(rule) || rule.Given != nil && s.hasOutsider(rule.Given)) {
 			s.raiseFor(rule, knotted|watchful)
@@ -221,7 +223,7 @@ func (s settler) connect(status *doubtStatus) {
 func (s settler) writeBlank() {
 	c := &s.current
 	c.typ, c.piece = s.rules.Types[0], none
-	c.marks = append(c.marks[:0], make([]mark, s.format.keptOf(c.typ).Span)...)
+	c.marks = append(c.marks[:0], make([]search.Mark, s.format.keptOf(c.typ).Span)...)
 	c.raw = append(c.raw[:0], make([][]byte, len(c.typ.Paths))...)
 	s.writeReady(c.kind(true))
 	c.typ = nil
@@ -262,10 +264,10 @@ func (s settler) judgeAgain(role *rules.Role, guard rules.Truth) rules.Truth {
 
 // holdsMatch reports whether a never rule, for which the search has just found a match, must wait or mark the key. Otherwise it writes the violation.
 func (s settler) holdsMatch(role *rules.Role) bool {
-	rule, plan := role.Rule, role.Term.Whole
+	rule := role.Rule
 	sure := !s.doubtsMatch(role) || s.findSureMatch(role)
-	s.sayMatch(rule, plan)
-	switch s.blameMatch(rule, plan); {
+	s.sayMatch(rule)
+	switch s.blameMatch(rule); {
 	case sure:
 		return false
 	case !s.maySettle(rule) || s.doubts.of(rule.Index).flags&knotted != 0:
@@ -388,7 +390,7 @@ func (s settler) release(h hold, hearing cluster.Hearing) {
 		s.raiseFor(rule, reliant)
 	}
 	switch {
-	case h.content == void || s.isWithdrawn(rule) || h.trigger.seq == 0 && s.instances.decided.has(h.rule):
+	case h.content == void || s.isWithdrawn(rule) || h.trigger.seq == 0 && s.instances.decided.Has(h.rule):
 	case h.trigger.seq == 0 && (!settles || s.doubts.of(h.rule).flags&knotted != 0):
 		s.markNow(rule, "an event")
 	case settles && h.content == asRecorded, h.content == spoiled && !s.isMarked():

@@ -448,3 +448,25 @@ func TestALongKeyInConstantDoubtIsJudgedInBoundedSpace(t *testing.T) {
 		t.Errorf("the verdicts are %v, and the state took %d bytes", counts, largest)
 	}
 }
+
+// The event joins so many flows that its past is stored as a set.
+func TestAWideJoinAfterASettledDoubtKeepsItsPast(t *testing.T) {
+	t.Parallel()
+	l := newLive(t, document("when: t; require: a", "when: u; require: b", "when: u; require: c"))
+	l.fold(newEvent("root", 1, "c", "", event.Lost))
+	l.pass(time.Minute)
+	l.fold(script("beside:1 a root:1")...)
+	joined := []event.ID{{Source: "root", Seq: 1}}
+	for i := range 20 {
+		e := newEvent(fmt.Sprint("flow", i), 1, "b", "", joined[0])
+		l.fold(e)
+		joined = append(joined, e.ID)
+	}
+	l.fold(newEvent("join", 1, "t", "", joined...))
+	l.verdicts = nil
+	l.fold(script("join:2 u")...)
+	l.pass(time.Minute)
+	if len(l.verdicts) != 2 || slices.ContainsFunc(l.verdicts, func(v verdict.Verdict) bool { return v.Outcome != verdict.Satisfied }) {
+		t.Errorf("an event after the join gets %q", settledOutcomes(l.verdicts))
+	}
+}

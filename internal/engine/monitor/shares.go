@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
@@ -34,13 +35,13 @@ type claim struct {
 }
 
 func grantedTo(claims []*claim) int {
-	var all set
+	var all bitset.Set
 	for _, c := range claims {
 		for _, f := range c.facts[:c.granted] {
-			all.add(f)
+			all.Add(f)
 		}
 	}
-	return all.count()
+	return all.Count()
 }
 
 // ration grants each share so many different facts at most.
@@ -141,7 +142,7 @@ func (m *Monitor) markFor(rule *rules.Rule, reason verdict.Reason, message strin
 
 // isMarkedFor reports whether markFor would say nothing new.
 func (m *Monitor) isMarkedFor(rule *rules.Rule) bool {
-	return m.flags&marked != 0 && m.hasFreshCause() && !rule.Shadow || m.instances.decided.has(rule.Index)
+	return m.flags&marked != 0 && m.hasFreshCause() && !rule.Shadow || m.instances.decided.Has(rule.Index)
 }
 
 // doubt has markFor called for a rule, unless its instance with no trigger is decided soon.

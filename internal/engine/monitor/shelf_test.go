@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+
+	"rove.example/rove/internal/engine/piece"
 )
 
 type testShelf struct {
@@ -46,8 +48,8 @@ func TestASearchHoldsOnlySomeOfItsKeysValues(t *testing.T) {
 	m.Fold(new(newEvent("s", shelvedEvents+1, "t", `{"v":"x"}`)), 0, timeout)
 	m.Fold(new(newEvent("s", shelvedEvents+2, "t", `{"v":"`+oldest+`x"}`)), 0, timeout)
 	wantVerdicts(t, m, "r0 s:2001 violated", "r0 s:2002 satisfied")
-	if most == 0 || most > m.pieces.bytes/2 {
-		t.Errorf("the search held %d of the key's %d bytes of values", most, m.pieces.bytes)
+	if most == 0 || most > m.pieces.Bytes()/2 {
+		t.Errorf("the search held %d of the key's %d bytes of values", most, m.pieces.Bytes())
 	}
 }
 
@@ -65,7 +67,7 @@ func TestAPieceThatItsShelfLosesIsFetchedAgain(t *testing.T) {
 }
 
 // searchShelvedPairs tries every pair of two sets of 4 MB of values, which are all on a shelf.
-func searchShelvedPairs(t *testing.T, room *Room) (_ *Monitor, _ *testShelf, leave func()) {
+func searchShelvedPairs(t *testing.T, room *piece.Room) (_ *Monitor, _ *testShelf, leave func()) {
 	t.Helper()
 	const each = 100
 	m, text := load(t, compile(t, "when: t as t; require: a as x -> b as y; where: y.v.startsWith(x.v) || x.v.startsWith(t.v)"), nil), noise(40_000)
@@ -84,9 +86,9 @@ func searchShelvedPairs(t *testing.T, room *Room) (_ *Monitor, _ *testShelf, lea
 }
 
 func TestASearchOfPairsReadsEachValueOnlyAFewTimes(t *testing.T) {
-	m, shelf, _ := searchShelvedPairs(t, NewRoom(5<<20))
+	m, shelf, _ := searchShelvedPairs(t, piece.NewRoom(5<<20))
 	size := len(shelf.bytes)
-	if shelf.read > maxReads*size {
+	if shelf.read > piece.MaxReads*size {
 		t.Errorf("the search read %d bytes from a shelf of %d", shelf.read, size)
 	}
 	if err := m.PieceCache().Shelve(shelf, size); err != nil || m.PieceCache().InMemory() > 0 || len(shelf.bytes) != size {
@@ -96,35 +98,35 @@ func TestASearchOfPairsReadsEachValueOnlyAFewTimes(t *testing.T) {
 
 func TestASearchOfPairsHoldsOnlySomeOfItsKeysValues(t *testing.T) {
 	for _, room := range []int{0, 1 << 20, 3 << 20} { // it would keep 4 MB
-		m, _, _ := searchShelvedPairs(t, NewRoom(room))
-		if held := m.PieceCache().InMemory(); held > room+borrowedBytes+100_000 {
-			t.Errorf("with a room of %d, the search holds %d of the key's %d bytes of values", room, held, m.pieces.bytes)
+		m, _, _ := searchShelvedPairs(t, piece.NewRoom(room))
+		if held := m.PieceCache().InMemory(); held > room+piece.BorrowedBytes+100_000 {
+			t.Errorf("with a room of %d, the search holds %d of the key's %d bytes of values", room, held, m.pieces.Bytes())
 		}
-		if kept := m.PieceCache().InMemory() - m.PieceCache().borrowedSize; kept > room+100 {
+		if kept := m.PieceCache().InMemory() - m.PieceCache().Borrowed(); kept > room+100 {
 			t.Errorf("the search keeps %d bytes in a room of %d", kept, room)
 		}
 	}
 }
 
 func TestSearchesOfPairsShareTheirRoom(t *testing.T) {
-	room := NewRoom(4 << 20)
+	room := piece.NewRoom(4 << 20)
 	_, _, leave := searchShelvedPairs(t, room)
-	if second, _, _ := searchShelvedPairs(t, room); second.PieceCache().InMemory() > borrowedBytes+300_000 {
+	if second, _, _ := searchShelvedPairs(t, room); second.PieceCache().InMemory() > piece.BorrowedBytes+300_000 {
 		t.Errorf("beside a search that has the room, another holds %d bytes", second.PieceCache().InMemory())
 	}
 	leave()
-	if _, shelf, _ := searchShelvedPairs(t, room); shelf.read > 2*maxReads*len(shelf.bytes) {
+	if _, shelf, _ := searchShelvedPairs(t, room); shelf.read > 2*piece.MaxReads*len(shelf.bytes) {
 		t.Errorf("after the first had left, a search read %d bytes from a shelf of %d", shelf.read, len(shelf.bytes))
 	}
 }
 
 func TestSearchesInSeparateFoldsKeepNoValuesInMemory(t *testing.T) {
 	m, _, _ := shelvedMonitor(t)
-	for i := range 2 * maxReads {
+	for i := range 2 * piece.MaxReads {
 		m.Use(m.PieceCache())
 		m.Fold(new(newEvent("s", shelvedEvents+1+i, "t", fmt.Sprintf(`{"v":"x%d"}`, i))), 0, timeout)
 	}
-	if held := m.PieceCache().InMemory(); held > m.pieces.bytes/2 {
-		t.Errorf("the searches hold %d of the key's %d bytes of values", held, m.pieces.bytes)
+	if held := m.PieceCache().InMemory(); held > m.pieces.Bytes()/2 {
+		t.Errorf("the searches hold %d of the key's %d bytes of values", held, m.pieces.Bytes())
 	}
 }

@@ -19,7 +19,7 @@ func (m *Monitor) abridge(slot int, raw []byte) []byte {
 	if m.flags&abridged == 0 && len(m.log) < largeState {
 		return raw
 	}
-	short := m.search.evaluator.Abridge(m.current.typ, slot, raw, m.format == untrackedFormat)
+	short := m.work.Evaluator.Abridge(m.current.typ, slot, raw, m.format == untrackedFormat)
 	if short == nil {
 		return raw
 	}

@@ -41,13 +41,13 @@ func (m *Monitor) nextTimer() timer {
 			if m.waiting.waiters[t.index].deadline != 0 {
 				return t
 			}
-			m.timers.pop()
+			m.timers.Pop()
 			continue
 		}
 		if m.instances.awaits(t.index) {
 			return t
 		}
-		m.timers.pop()
+		m.timers.Pop()
 		m.renewTimer(t)
 	}
 	return timer{}
@@ -78,13 +78,13 @@ func (m *Monitor) Expire(now time.Duration) {
 	if len(m.questions.open) > 0 && now != Forever {
 		now = min(now, m.holdFrom()-1)
 	}
-	gaps := gaps{began: m.search.visits}
+	gaps := gaps{began: m.work.Visited()}
 	for t := m.nextTimer(); t.at != 0 && t.at <= now && !m.putsOff(); t = m.nextTimer() {
 		if t.kind == instanceTimer {
 			m.expireInstance(t.index)
 			continue
 		}
-		if m.portion > 0 && m.search.visits-gaps.began > expiryWork {
+		if m.portion > 0 && m.work.Visited()-gaps.began > expiryWork {
 			m.current.putOff = true
 			break
 		}

@@ -115,7 +115,7 @@ func (m *Monitor) lateFrom() time.Duration {
 	for k := range s.groups {
 		g := &s.groups[k]
 		for i := g.first; i < g.end(); i++ {
-			if !s.settled.has(i) {
+			if !s.settled.Has(i) {
 				in := m.instanceIn(g, i)
 				earliest = min(earliest, in.cutoff(), m.dueOf(m.rules.Rules[in.rule], g))
 			}

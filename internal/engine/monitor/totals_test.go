@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/verify/oracle"
 )
@@ -91,9 +92,9 @@ func TestTheWorkOfATotalDoesNotGrow(t *testing.T) {
 		m, events := load(t, compile(t, refundCap), nil), scalingShapes[name](size{promisedEvents, 10}, "a", "t")
 		var work []int64
 		for part := range slices.Chunk(events, 1000) {
-			before := m.search.evaluator.Work + m.search.evaluator.Read
+			before := m.work.Charged() + m.work.Evaluator.Read
 			foldAll(m, part)
-			work = append(work, m.search.evaluator.Work+m.search.evaluator.Read-before)
+			work = append(work, m.work.Charged()+m.work.Evaluator.Read-before)
 		}
 		if work[9] > 2*work[0] {
 			t.Errorf("%s: the work for each 1,000 events is %d", name, work)
@@ -147,10 +148,10 @@ func TestADistinctTotalAmongManyFlowsTakesLittleMemory(t *testing.T) {
 	for source := range sources {
 		ends = append(ends, latest(source))
 	}
-	before := m.search.effort()
+	before := m.work.Total()
 	m.Fold(new(newEvent("audit", 1, "t", fmt.Sprintf(`{"n":%d}`, events), ends...)), 0, timeout)
 	wantVerdicts(t, m, "r0 audit:1 satisfied")
-	if added := (m.search.effort() - before) / candidateWork; added > 100*events {
+	if added := (m.work.Total() - before) / effort.Candidate; added > 100*events {
 		t.Errorf("it has added about %d values to its sets", added)
 	}
 }

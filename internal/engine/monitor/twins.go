@@ -41,7 +41,7 @@ func (c *cutter) keepPartitions() {
 	for i, s := range slices.Backward(c.history.sources) {
 		if process := processOf(s.name); !kept[process] && len(kept) < c.sizes.Idle && hasRecordID(s.name) {
 			kept[process] = true
-			c.stays.add(i)
+			c.stays.Add(i)
 		}
 	}
 }

@@ -98,7 +98,7 @@ func TestManyTriggersThatFailAlike(t *testing.T) {
 		}
 		m.Fold(&e, 0, timeout)
 	}
-	if got, work := len(m.Verdicts()), m.search.evaluator.Work; got != n || work > 20*n*n {
+	if got, work := len(m.Verdicts()), m.work.Charged(); got != n || work > 20*n*n {
 		t.Errorf("%d verdicts, for %d units of work", got, work)
 	}
 	foldAll(m, script(fmt.Sprintf("y:1 b s:%d", n-1)))

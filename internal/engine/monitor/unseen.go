@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -29,7 +30,7 @@ func (m *Monitor) markLate(rule *rules.Rule) {
 // markIfUnlinkedLate is due when the current event may end a match beside a trigger, and none was found.
 // A late rule that is not tried has only its own triggers, which have not passed.
 func (m *Monitor) markIfUnlinkedLate(rule *rules.Rule) {
-	if m.isLate(rule) && m.isTried(rule) && m.tracks(rule) && m.newestUnlinked(m.matching(rule.When, guardLayer, true)) != none {
+	if m.isLate(rule) && m.isTried(rule) && m.tracks(rule) && m.search.NewestBeside(m.search.Sure(rule.When)) != none {
 		m.markLate(rule)
 	}
 }
@@ -46,10 +47,10 @@ func (m *Monitor) passUnseen() {
 	}
 	m.endUnseenInstances()
 	for _, rule := range m.rules.Rules {
-		if !m.isUnaware(rule) || m.isWithdrawn(rule) || m.search.abandoned {
+		if !m.isUnaware(rule) || m.isWithdrawn(rule) || m.work.Abandoned() {
 			continue
 		}
-		if m.isLate(rule) && !rule.Monotone() && !m.isMisled(rule) && slices.ContainsFunc(rule.TermsOfPast(), m.followsFactOf) {
+		if m.isLate(rule) && !rule.Monotone() && !m.isMisled(rule) && slices.ContainsFunc(rule.TermsOfPast(), func(term *rules.Term) bool { return m.hasEvent(len(m.history.facts), term, search.Guard) }) {
 			m.commit(m.appendRuleFlags(rule.Index, misled))
 		}
 		m.markIfUnlinkedLate(rule)
@@ -80,16 +81,9 @@ func (m *Monitor) endUnseenInstances() {
 	}
 }
 
-// followsFactOf reports whether the current event's past has a fact that may match a term.
-func (m *Monitor) followsFactOf(term *rules.Term) bool {
-	c, current := &m.search.spare, len(m.history.facts)
-	m.open(c, m.matching(term, guardLayer, false), current, current, nil)
-	return m.next(c) != none
-}
-
 // endAnswerable ends a rule's open instances in the current event's past.
 func (m *Monitor) endAnswerable(rule *rules.Rule) {
-	c, current := &m.search.spare, len(m.history.facts)
+	c, current := &m.derived.spare, len(m.history.facts)
 	x := m.openTriggers(c, rule, current, current)
 	for _, i := m.nextOpen(c, x, allTime); i != none; _, i = m.nextOpen(c, x, allTime) {
 		m.out.say(CameLate)

@@ -87,7 +87,7 @@ func TestWaitingRulesDoNotTakeQuadraticWork(t *testing.T) {
 					Attrs: fmt.Appendf(nil, `{"n":%d,"pair":%d}`, i, i/2), Replayed: true, Time: fmt.Append(nil, 60*(1+i)),
 				})), 0, timeout)
 			}
-			return m.search.effort()
+			return m.work.Total()
 		}
 		if small, large := effort(500), effort(4000); large > 24*small {
 			t.Errorf("%s: eight times the events take %d times the work", spec, large/small)
@@ -104,7 +104,7 @@ func untilGrowth(t *testing.T, until string) error {
 			attrs := fmt.Sprintf(`{"n":%d,"box":%d,"need":%d,"few":%d}`, i, i%7, events/8, 1+min(i%20, 1)*(events+i))
 			m.Fold(new(newEvent("s", i+1, "ta"[i%2:][:1], attrs)), 0, timeout)
 		}
-		return m.search.effort()
+		return m.work.Total()
 	}
 	small, large := effort(500), effort(4000)
 	if t.Logf("%s: %d and %d", until, small, large); large > 24*small {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/protocol/env"
 )
 
@@ -22,7 +23,7 @@ const (
 type pieceCaches map[string]*pieceCache
 
 type pieceCache struct {
-	*monitor.PieceCache
+	*piece.Cache
 	usedAt time.Duration
 	// awaited says that a fold has lacked pieces and is not committed yet. To drop them would be to start afresh.
 	awaited bool
@@ -39,7 +40,7 @@ func (t pieceCaches) serves(key string, m *monitor.Monitor) bool {
 func (t *pieceCaches) open(key string, now time.Duration) *pieceCache {
 	s := (*t)[key]
 	if s == nil {
-		s = (&pieceCache{PieceCache: new(monitor.PieceCache)})
+		s = (&pieceCache{Cache: new(piece.Cache)})
 		if *t == nil {
 			*t = pieceCaches{}
 		}
@@ -50,9 +51,9 @@ func (t *pieceCaches) open(key string, now time.Duration) *pieceCache {
 }
 
 // lend gives the key's piece cache, if any, to a slow fold. A copy is kept, in case that fold is stopped.
-func (t pieceCaches) lend(key string) (lent *monitor.PieceCache) {
+func (t pieceCaches) lend(key string) (lent *piece.Cache) {
 	if s := t[key]; s != nil {
-		lent, s.PieceCache = s.PieceCache, s.Copy()
+		lent, s.Cache = s.Cache, s.Copy()
 	}
 	return lent
 }
@@ -60,7 +61,7 @@ func (t pieceCaches) lend(key string) (lent *monitor.PieceCache) {
 // keep takes the piece cache of a monitor whose fold has ended.
 func (t *pieceCaches) keep(key string, m *monitor.Monitor, now time.Duration) {
 	s := t.open(key, now)
-	s.PieceCache, s.awaited = m.PieceCache(), m.Lacks()
+	s.Cache, s.awaited = m.PieceCache(), m.Lacks()
 }
 
 // tidyPieceCaches drops the piece caches that have aged, and then the least recently used until the rest fit.

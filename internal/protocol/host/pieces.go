@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -105,7 +106,7 @@ func (h *Host) fetched(m *peerproto.Pieces) {
 	}
 	pieceCache, before := h.pieceCaches.open(m.Key, h.env.Now), len(s.wanted)
 	for _, p := range m.Pieces {
-		if len(s.wanted) > 0 && s.wanted[0].Number == p.Number && s.wanted[0].Hash == monitor.PieceHash(p.Bytes) {
+		if len(s.wanted) > 0 && s.wanted[0].Number == p.Number && s.wanted[0].Hash == piece.Hash(p.Bytes) {
 			pieceCache.Put(p.Number, bytes.Clone(p.Bytes))
 			s.wanted = s.wanted[1:]
 		}

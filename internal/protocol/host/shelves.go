@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/protocol/env"
 )
 
@@ -18,7 +18,7 @@ const (
 
 // Shelf keeps one key's pieces on this node's disk until it is closed.
 type Shelf interface {
-	monitor.Shelf
+	piece.Shelf
 	Close()
 }
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
@@ -139,7 +139,7 @@ func TestASlowFoldKeepsToTheRoomOfItsHost(t *testing.T) {
 		t.Fatal(err)
 	}
 	h.UseBackground(b)
-	h.slow.room = monitor.NewRoom(room)
+	h.slow.room = piece.NewRoom(room)
 	submit("t", triggers, 1)
 	h.Start()
 	b.jobs[0]()

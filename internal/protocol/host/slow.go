@@ -10,6 +10,7 @@ import (
 
 	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
@@ -44,13 +45,13 @@ type slowFolds struct {
 	inTime     func() bool
 	pauses     int // of the fold on the node's loop
 	running    []*slowFold
-	room       *monitor.Room // which those share
+	room       *piece.Room // which those share
 }
 
 // UseBackground makes the host move folds to b once they make an iteration late.
 func (h *Host) UseBackground(b Background) {
 	h.slow = slowFolds{
-		background: b, room: monitor.NewRoom(searchMemory),
+		background: b, room: piece.NewRoom(searchMemory),
 		inTime: func() bool { h.slow.pauses++; return h.slow.pauses < loopPauses && !b.Late() },
 	}
 }
@@ -64,8 +65,8 @@ type slowFold struct {
 	rules      *rules.Entity
 	key        string
 	state      []byte
-	pieceCache *monitor.PieceCache // nil if the key has none here
-	room       *monitor.Room
+	pieceCache *piece.Cache // nil if the key has none here
+	room       *piece.Room
 	copies     []event.Event // of the resident's first events
 
 	monitor *monitor.Monitor // if it is there from the start, it has the state

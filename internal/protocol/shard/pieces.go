@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -16,7 +17,7 @@ func (h *home) writePieces(c *peerproto.Commit) {
 	}
 	keys := replica.PiecesOf(c.Key)
 	for _, p := range c.Pieces {
-		e := keys.Entry(p, monitor.PieceHash(p.Bytes))
+		e := keys.Entry(p, piece.Hash(p.Bytes))
 		h.propose(&e)
 	}
 	prefix := keys.RowPrefix()
@@ -81,7 +82,7 @@ func (h *home) giveUpState(key string, rec *replica.Record) bool {
 }
 
 // pieceCache gives a monitor that runs at its home the pieces on this disk. Deadlines and lookups need no values.
-func (h *home) pieceCache(key string) *monitor.PieceCache {
+func (h *home) pieceCache(key string) *piece.Cache {
 	keys := replica.PiecesOf(key)
-	return &monitor.PieceCache{Read: func(id monitor.PieceID) []byte { return bytes.Clone(h.replica.Latest(keys.Key(id.Number)).State) }}
+	return &piece.Cache{Read: func(id piece.ID) []byte { return bytes.Clone(h.replica.Latest(keys.Key(id.Number)).State) }}
 }

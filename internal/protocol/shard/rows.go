@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -14,7 +14,7 @@ const witnessedName = "\xfc"
 
 func (h *home) writeRow(prefix string, row replica.RowWrite) {
 	row.Witnessed = true
-	h.propose(new(row.Entry(prefix, monitor.PieceHash)))
+	h.propose(new(row.Entry(prefix, piece.Hash)))
 }
 
 func (h *home) noteWitnessed(key string) { h.noteShed(key, shedNumbers{witnessedName: 1}) }

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/catalog"
@@ -328,7 +329,7 @@ func (h *home) shedRecords(x *shedding) {
 	}
 	if rec := h.replica.Latest(x.key); !h.lost(&rec) && h.load(x.key, &rec) {
 		for _, number := range slices.DeleteFunc(pieces, h.set.monitor.MayNeedPiece) {
-			h.propose(new(keys.Entry(peerproto.Piece{Number: number, Bytes: spentPiece}, monitor.PieceHash(spentPiece))))
+			h.propose(new(keys.Entry(peerproto.Piece{Number: number, Bytes: spentPiece}, piece.Hash(spentPiece))))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
@@ -195,7 +196,7 @@ func (l *ledger) disksWith(e *event.Event, name string, s *storedState, view *cl
 		}
 	}
 	// The digests of old events are no part of what a monitor needs to go on, so any two machines may have them.
-	m.PieceCache().Read = func(id monitor.PieceID) []byte {
+	m.PieceCache().Read = func(id piece.ID) []byte {
 		if piece := l.state(keys.Key(id.Number), id.Hash); piece != nil && piece.onTwoMachines() {
 			return piece.State
 		}

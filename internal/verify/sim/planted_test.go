@@ -83,7 +83,7 @@ var bugs = []bug{
 	},
 	{
 		name: "an-adoption-forgets-what-is-decided", file: "engine/monitor/adopt.go",
-		old: "a.instances.decided.add(rule.Index)", with: "if !PLANTED { a.instances.decided.add(rule.Index) }",
+		old: "a.instances.decided.Add(rule.Index)", with: "if !PLANTED { a.instances.decided.Add(rule.Index) }",
 		tests: []string{"TestRandomFaultsWithAdoptions"},
 	},
 	{
@@ -448,13 +448,13 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsWithEveryForm"},
 	},
 	{
-		name: "a-ceiling-is-never-raised", file: "engine/monitor/ceiling.go",
-		old: "if c.seen = facts; holds {", with: "if c.seen = facts; holds || PLANTED && c.usable {",
+		name: "a-ceiling-is-never-raised", file: "engine/search/ceiling.go",
+		old: "if c.tally.seen = facts; holds {", with: "if c.tally.seen = facts; holds || PLANTED && c.usable {",
 		tests: []string{"TestRandomFaultsWithEveryForm"},
 	},
 	{
-		name: "hop-forgets-a-tally", file: "engine/monitor/until.go",
-		old: "if !known {", with: "if !known { trigger := trigger; if PLANTED { trigger = max(trigger, len(m.history.facts)-2) }",
+		name: "hop-forgets-a-tally", file: "engine/search/until.go",
+		old: "s.trigger.fact + 1,", with: "map[bool]int{false: s.trigger.fact, true: max(s.trigger.fact, s.g.Facts()-2)}[PLANTED] + 1,",
 		tests: []string{"TestRandomFaultsWithEveryForm"},
 	},
 	{
@@ -573,9 +573,9 @@ var bugs = []bug{
 	},
 	{
 		// Not a bug either: the simulated histories are too short for a fold ever to ask whether it is late.
-		name: "long-folds", file: "engine/monitor/work.go",
-		old:  "s.goOn, s.askAt = goOn, s.effort()+supervisedWork",
-		with: "s.goOn, s.askAt = goOn, s.effort()+supervisedWork; if PLANTED { s.askAt = s.effort() }",
+		name: "long-folds", file: "engine/effort/effort.go",
+		old:  "m.goOn, m.askAt = goOn, m.Total()+rules.SupervisedWork",
+		with: "m.goOn, m.askAt = goOn, m.Total()+rules.SupervisedWork; if PLANTED { m.askAt = m.Total() }",
 	},
 	{
 		// This stands for a shard too large to sweep in time.

@@ -1,0 +1,120 @@
+package monitor
+
+import (
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/order"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/search"
+)
+
+// factsOf shows a monitor's facts, and its current event, to its search.
+type factsOf struct{ m *Monitor }
+
+func (x factsOf) Truth(term *rules.Term, f int, l search.Layer) rules.Truth {
+	m := x.m
+	role := term.Role(m.typeAt(f))
+	switch {
+	case role == nil:
+		return rules.False
+	case f == len(m.history.facts):
+		return m.current.guards[role.Index]
+	}
+	truth := m.markOf(f, role.Index).Truth(l)
+	if truth == rules.True && m.predatesConnector(role, f) {
+		return rules.Unknown
+	}
+	return truth
+}
+
+// TruthIsAlike is false after a cut or an adoption, since each leaves different facts for each term.
+func (x factsOf) TruthIsAlike(term *rules.Term) bool {
+	return x.m.cut.facts == 0 && x.m.flags&adopted == 0 && (!term.NeedsSure || !x.m.rules.AnyUnnamed())
+}
+
+func (x factsOf) Values(term *rules.Term, f int) (slots []int, values []rules.Value) {
+	if slots = term.Role(x.m.typeAt(f)).Slots; f == len(x.m.history.facts) {
+		return slots, x.m.current.values
+	}
+	return slots, x.m.valuesOf(f)
+}
+
+func (x factsOf) StandIn(term *rules.Term, f int) search.StandIn {
+	if !x.m.isOld(f) {
+		return search.StandIn{}
+	}
+	return x.m.cut.standIns[member{f, term.Index}]
+}
+
+func (x factsOf) Service(f int) string                 { return x.m.serviceOf(f) }
+func (x factsOf) Doubted(term *rules.Term, f int) bool { return settler{x.m}.isDoubtedFact(term, f) }
+
+// typeAt is typeOf for a fact or the current event.
+func (m *Monitor) typeAt(f int) *rules.Type {
+	if f == len(m.history.facts) {
+		return m.current.typ
+	}
+	return m.typeOf(f)
+}
+
+// valuesOf returns the attributes that a fact kept, for each of its type's paths.
+func (m *Monitor) valuesOf(i int) []rules.Value {
+	d, f := &m.derived, &m.history.facts[i]
+	if f.parsed == 0 {
+		if number := m.pieceAt(f.values, m.typeOf(i)); number != none {
+			return m.pieces.Values(number, len(m.typeOf(i).Paths))
+		}
+		f.parsed = int32(len(d.values)) + 1
+		r := codec.NewReader(m.log[f.values:])
+		for range m.typeOf(i).Paths {
+			d.values = append(d.values, m.work.Evaluator.Parse(r.Bytes()))
+		}
+	}
+	return d.values[f.parsed-1:]
+}
+
+// derived is what has been worked out from the facts and the instances since the state was loaded.
+type derived struct {
+	epoch    uint64
+	subjects []*subjectNotes
+	indexed  int // how many instances the trigger indexes cover
+	values   []rules.Value
+	owners   owners
+
+	// The rest is scratch memory.
+	spare, triggers search.Cursor
+	answers         []int // instances
+	todo            []int32
+}
+
+// subjectNotes is the part of that for one rule, or for its Given.
+type subjectNotes struct {
+	epoch     uint64
+	triggers  triggerIndex
+	stamps    stamps
+	clarity   clarity
+	outsiders order.Selection
+}
+
+func (d *derived) reset() {
+	d.forgetNotes()
+	d.values, d.owners = d.values[:0], owners{}
+}
+
+func (d *derived) forgetNotes() { d.epoch, d.indexed = d.epoch+1, 0 }
+
+func (m *Monitor) notesOn(rule *rules.Rule) *subjectNotes {
+	d, subject := &m.derived, m.subjectOf(rule)
+	for len(d.subjects) <= subject {
+		d.subjects = append(d.subjects, nil)
+	}
+	if d.subjects[subject] == nil {
+		d.subjects[subject] = new(subjectNotes)
+	}
+	n := d.subjects[subject]
+	if n.epoch != d.epoch {
+		n.epoch, n.stamps, n.clarity = d.epoch, stamps{}, clarity{}
+		n.triggers.reset()
+		n.outsiders.Reset()
+	}
+	return n
+}
