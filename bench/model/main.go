@@ -78,12 +78,15 @@ func main() {
 	flag.Float64Var(&f.connectionKiB, "connection", 22, "KiB of memory for a peer connection")
 	t.Skew = flag.Float64("skew", kestrel.Default().Skew, "how unevenly depots are busy; 0 makes them even")
 	flag.DurationVar(&t.RoundTrip, "round-trip", 0, "between nodes; 0 for a quick network")
+	flag.IntVar(&t.Zones, "zones", 0, "0 to 3")
+	flag.DurationVar(&t.Apart, "apart", 0, "the round trip between the nearest two of three zones; with 70ms the others are 110 and 150 ms apart")
 	packet := flag.Duration("packet", 0, "if set, each node has one core, of which a packet takes this long each way, and inputs wait for it")
+	holderPacket := flag.Duration("holder-packet", 0, "in place of -packet on a holder, whose other cores bear a part")
 	view := flag.Duration("view", 2*time.Millisecond, "with -packet, CPU to take up a new view")
 	flag.Parse()
 	if *packet > 0 {
 		p.send, p.receive = *packet, *packet
-		t.Costs = sim.Costs{Frame: *packet, Iteration: p.iteration, Sync: p.sync, Event: p.event, KiB: p.kiB, View: *view}
+		t.Costs = sim.Costs{Frame: *packet, HolderFrame: *holderPacket, Iteration: p.iteration, Sync: p.sync, Event: p.event, KiB: p.kiB, View: *view}
 	}
 	t.Holders = cmp.Or(t.Holders, t.Nodes)
 	if t.Holders < 3 || t.Holders > t.Nodes {
@@ -94,7 +97,7 @@ func main() {
 		log.Fatal(err)
 	}
 	fmt.Printf("%v. Every verdict was right.\n", t)
-	printCounts(&figures)
+	printCounts(&figures, t.Holders)
 	printCPU(&figures, p)
 	printStorage(t, &figures, f)
 	if t.ZoneLoss.For > 0 || t.Steal > 0 {
@@ -139,7 +142,7 @@ func spread(s sim.Span, format string, of func(sim.Counts) float64) string {
 	return fmt.Sprintf(format+" / "+format+" / "+format, values[last/2], values[last*99/100], values[last])
 }
 
-func printCounts(f *sim.Figures) {
+func printCounts(f *sim.Figures, holders int) {
 	fmt.Println("\n| count | an event | a node, each second: median / p99 / most | the same, idle | the subscriber's node |\n|---|---|---|---|---|")
 	for _, count := range counts {
 		rate := func(s sim.Span) func(sim.Counts) float64 {
@@ -155,6 +158,13 @@ func printCounts(f *sim.Figures) {
 	fmt.Printf("\nHops: %.2f an event. Refused commits: %.4f an event. Simulated time to a verdict: p50 %v, p99 %v.\n",
 		float64(f.Hops)/float64(f.AllEvents),
 		float64(f.Refolds)/float64(f.AllEvents), f.Latency(0.5), f.Latency(0.99))
+	for i, nodes := range [][]sim.Counts{f.Loaded.Nodes[:holders], f.Loaded.Nodes[holders:]} {
+		if part, seconds := (sim.Span{Nodes: nodes}), f.Loaded.Length.Seconds(); len(nodes) > 0 {
+			fmt.Printf("A %s, median / p99 / most: %s frames sent a second, %s of its core.\n", [...]string{"holder", "host"}[i],
+				spread(part, "%.0f", func(c sim.Counts) float64 { return float64(c.Frames) / seconds }),
+				spread(part, "%.2f", func(c sim.Counts) float64 { return c.Busy.Seconds() / seconds }))
+		}
+	}
 	busiest := slices.MaxFunc(f.Loaded.Nodes, func(a, b sim.Counts) int { return cmp.Compare(a.Events, b.Events) })
 	seconds := f.Loaded.Length.Seconds()
 	fmt.Printf("The busiest host, each second: %.0f events, %.0f peer frames, %.0f acknowledgements and %.0f senders' packets, with %.2f of its core.\n",
