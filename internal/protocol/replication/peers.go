@@ -147,7 +147,7 @@ func (p *peer) endSample(now time.Duration) {
 	p.sample, p.overdue = p.latest, false
 }
 
-// noticeLate reports whether a peer has just become late.
+// noticeLate reports whether an answer has just become overdue.
 func (ps *peers) noticeLate(now time.Duration) (news bool) {
 	limit := ps.lateAfter()
 	for _, p := range ps.timed {
@@ -159,7 +159,7 @@ func (ps *peers) noticeLate(now time.Duration) (news bool) {
 		case owed >= 3*limit && now-ps.checkedAt >= 2*limit: // this node did not run, so the answer may be waiting unread
 			p.sample.at = now
 		default:
-			news = news || !p.late()
+			news = true // even if it is doubted, which may have begun after the entry was sent
 			p.overdue = true
 		}
 	}
