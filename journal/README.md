@@ -135,14 +135,15 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [patient-commits](patient-commits.md) | Deferring the commits that nobody waits for. | in part superseded by [beat](beat.md) |
 | [relays](relays.md) | Bundling the frames of busy nodes, and what else was tried on full machines. | superseded by [ferry](ferry.md) |
 | [detours](detours.md) | Going round a cut link. | current |
-| [ferry](ferry.md) | How messages that nobody waits for share their packets, and what few holders would do instead. | partly superseded by [hubs-under-a-sudden-load](hubs-under-a-sudden-load.md) |
+| [ferry](ferry.md) | How messages that nobody waits for share their packets, and what few holders would do instead. | superseded by [one-forwarding-layer](one-forwarding-layer.md) |
 | [refusing-only-at-admission](refusing-only-at-admission.md) | Why a host keeps an event after it has told the sender to try again. | current |
 | [bystanders](bystanders.md) | How steady senders are shielded from a flood, and at what cost. | partly superseded by [groups-of-senders](groups-of-senders.md) |
 | [a-slow-shard-and-a-backlog](a-slow-shard-and-a-backlog.md) | Why a host takes in a stalled shard's backlog slowly. | current |
 | [arrivals-at-the-home](arrivals-at-the-home.md) | How a refused answer keeps its first arrival. | superseded by [ages](ages.md) |
 | [a-late-commit-settles-no-earlier-try](a-late-commit-settles-no-earlier-try.md) | Why an answer that was stored as late can be folded again. | superseded by [ages](ages.md) |
 | [groups-of-senders](groups-of-senders.md) | Who goes first in an overload. | current |
-| [hubs-under-a-sudden-load](hubs-under-a-sudden-load.md) | When a node batches for others. | current |
+| [hubs-under-a-sudden-load](hubs-under-a-sudden-load.md) | When a node batches for others. | superseded by [one-forwarding-layer](one-forwarding-layer.md) |
+| [one-forwarding-layer](one-forwarding-layer.md) | Who passes frames on in a large cluster, and from what rate on. | current |
 | [deadlines-that-yield](deadlines-that-yield.md) | A window for floods of deadlines, which lost. | history |
 | [review-of-the-host](review-of-the-host.md) | What the host no longer needed, and its invariants. | history |
 

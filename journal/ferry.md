@@ -3,7 +3,7 @@
 ## The problem
 
 In a cluster of 100 nodes or more, nearly every message between a host and a home had a packet of its own, and most of those had a bare ACK too.
-[Routing](../docs/internals/routing.md#the-ferry) describes the mechanism that replaced that, and [the relays](relays.md) with it.
+The ferry replaced that, and [the relays](relays.md) with it. Rows of √n nodes took turns as carriers, who passed messages on in three legs in each round. [Gateways](one-forwarding-layer.md) have since replaced it.
 
 All figures are single runs with every verdict checked. Real ones are from shared virtual machines whose speed changed by a third between runs, so trust the counts more than the times.
 

@@ -3,7 +3,7 @@
 // fit runs on real machines (journal/thousand-nodes.md); set others for your own.
 //
 // With no flags it has 1,000 nodes and a million events a second, and takes a few minutes.
-// With -packet, each node has one core on which work takes time, which shows what the ferry is for:
+// With -packet, each node has one core on which work takes time, which shows what gateways are for:
 //
 //	go run ./bench/model -nodes 400 -rate 100000 -packet 50us -round-trip 2ms -life 1500ms
 package main
@@ -158,6 +158,15 @@ func printCounts(f *sim.Figures, holders int) {
 	fmt.Printf("\nHops: %.2f an event. Refused commits: %.4f an event. Simulated time to a verdict: p50 %v, p99 %v.\n",
 		float64(f.Hops)/float64(f.AllEvents),
 		float64(f.Refolds)/float64(f.AllEvents), f.Latency(0.5), f.Latency(0.99))
+	fmt.Print("A verdict's mean wait:")
+	for i, stage := range f.Stages {
+		count := uint64(0)
+		for _, n := range stage.Buckets {
+			count += n
+		}
+		fmt.Printf(" %s %.0f ms;", [...]string{"its turn", "its monitor", "its commit"}[i], 1e3*stage.Sum.Seconds()/float64(count))
+	}
+	fmt.Println()
 	for i, nodes := range [][]sim.Counts{f.Loaded.Nodes[:holders], f.Loaded.Nodes[holders:]} {
 		if part, seconds := (sim.Span{Nodes: nodes}), f.Loaded.Length.Seconds(); len(nodes) > 0 {
 			fmt.Printf("A %s, median / p99 / most: %s frames sent a second, %s of its core.\n", [...]string{"holder", "host"}[i],
@@ -169,8 +178,8 @@ func printCounts(f *sim.Figures, holders int) {
 	seconds := f.Loaded.Length.Seconds()
 	fmt.Printf("The busiest host, each second: %.0f events, %.0f peer frames, %.0f acknowledgements and %.0f senders' packets, with %.2f of its core.\n",
 		float64(busiest.Events)/seconds, float64(busiest.Frames+busiest.FramesIn)/seconds, float64(busiest.Acks)/seconds, float64(busiest.SenderPackets)/seconds, busiest.Busy.Seconds()/seconds)
-	fmt.Printf("Hubs: %d. Ferries missed: %d. Ferried requests late: %d. Nudges: %d. Appeals: %d. Takeovers: %d. Entries to spares: %.2f a commit.\n",
-		f.Hubs, f.Missed, f.Late, f.Nudges, f.Appeals, f.Takeovers, float64(f.SpareEntries)/float64(f.Commits))
+	fmt.Printf("Dense: %d nodes. Appeals: %d. Takeovers: %d. Entries to spares: %.2f a commit.\n",
+		f.Dense, f.Appeals, f.Takeovers, float64(f.SpareEntries)/float64(f.Commits))
 	if f.Failover.Nodes != nil {
 		fmt.Printf("After the kill: longest wait %v, fully copied in %v, control bytes a node %s.\n", f.LongestWait.Round(time.Millisecond),
 			f.WholeAfter, spread(f.Failover, "%.0f", func(c sim.Counts) float64 { return float64(controlBytes(c)) }))

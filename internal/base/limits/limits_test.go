@@ -44,7 +44,6 @@ func TestDeferralIsNotLateness(t *testing.T) {
 		{LongestDeferral, MemberProbe, "a leader probes members for entries that it has kept back"},
 		{LongestDeferral, HostResend, "a host repeats every deferred commit"},
 		{DeferAnswers + 2*Tick, ClientDeferral, "a client takes a well node for a late one"},
-		{5*FerryRound + LongestDeferral, ClientDeferral, "a client repeats an event whose hop takes four crossings by ferry"},
 		{Beat, LongestDeferral, "deferred entries leave between two beats, with syncs of their own"},
 		{LongestBeat + LongestDeferral + 2*Tick, ClientDeferral, "a client repeats an event that has waited for a beat, and whose commit was deferred"},
 		{LongestBeat + BeatLead, DeadlineSlack, "a deadline fires while its answer waits for the beat"},

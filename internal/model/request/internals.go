@@ -52,11 +52,9 @@ type Internals struct {
 	FramesSent, FramesReceived uint64
 	Forwarded                  uint64 // frames that it passed on for other nodes
 	Detours                    uint64 // peers that it reaches only through a third node
-	Hubs                       uint64 // 1 if it is one
-	Ferried, FerriesMissed     uint64 // crates of its own, and frames that came after it had left as their carrier
-	CarriersLeft               uint64 // since they lost its echoes
-	EventsFerried              uint64 // among those acknowledged
-	FerriedLate, Nudges        uint64 // requests that it repeated direct for being late, and that it asked others to
+	Dense                      uint64 // 1 while it has so many frames that they go through gateways
+	Bypasses                   uint64 // times that it went direct to a peer, since both ways through gateways had failed
+	Relayed                    uint64 // frames of its own that went so
 }
 
 // Lag is how far behind one node is with this one's entries. It may be this node, for its own disk.

@@ -18,9 +18,6 @@ import (
 // mostHeld events are a batch in themselves. More would use up the quota that all senders share.
 const mostHeld = request.FirstSharedQuota / 2
 
-// Where frames go by express, its rounds batch them. A rest that is shorter than leastExpressPace saves little, and makes them miss their turns.
-const leastExpressPace = time.Millisecond
-
 // holding is what waits for the beat at this node. Entries wait in their logs.
 type holding struct {
 	batches []heldBatch
@@ -135,7 +132,7 @@ func (c *Core) syncIsDue() bool {
 
 // sendFrame passes a sender's haste on to the nodes that work for it.
 func (c *Core) sendFrame(to cluster.NodeID, frame []byte) {
-	if haste, ok := c.beat.Tells(c.env.Now); ok && to&peerproto.Patient == 0 && len(frame) < peerproto.FrameTarget {
+	if haste, ok := c.beat.Tells(c.env.Now); ok && len(frame) < peerproto.FrameTarget {
 		frame = codec.Bytes(frame, []byte{peerproto.KindHurry, byte(haste)})
 	}
 	c.router.Send(to, frame)
@@ -148,13 +145,6 @@ func (c *Core) Pause(began time.Duration) beat.Pause {
 	}
 	lead := c.env.Now - c.now
 	p := c.beat.After(began+lead, c.env.Now, c.Pace())
-	switch hub := c.router.IsHub(); {
-	case c.beat.Stepping(c.env.Now) || !hub && len(c.env.Leeways) == 0:
-	case c.Pace() < leastExpressPace:
-		p.Rest = c.env.Now
-	case hub: // its frames come in a few bundles, however busy it is
-		p.Rest = max(p.Rest, began+lead+c.Pace())
-	}
 	p.Due = min(p.Due, c.lanesDue(), c.router.Due(), c.notes.Due())
 	if len(c.held.batches) > 0 {
 		p.Due = min(p.Due, c.held.until)

@@ -35,6 +35,9 @@ func (e *Env) countNodes() *headcount {
 	return c
 }
 
+// IsLarge reports whether the cluster has so many nodes that their messages no longer share frames by themselves.
+func (e *Env) IsLarge() bool { return e.ForwardByTurns || e.countNodes().present >= fewPeers }
+
 // InFailingZone reports whether this node's zone is. It should then take no lead from a node outside.
 func (e *Env) InFailingZone() bool {
 	self, failing := e.View.Node(e.Self()), e.countNodes().failing

@@ -48,7 +48,7 @@ func (m *muddle) message() []byte {
 	case 1:
 		return (&peerproto.Pieces{Key: key, Version: version}).Append(nil)
 	case 2, 3, 4:
-		return (&peerproto.Done{Ticket: m.Uint32N(4), Version: version, Wanted: m.IntN(2) == 0, Advice: peerproto.Advice(m.IntN(4))}).Append(nil)
+		return (&peerproto.Done{Ticket: m.Uint32N(4), Version: version, Wanted: m.IntN(2) == 0}).Append(nil)
 	}
 	g := peerproto.Grant{Key: key, Version: version * m.Uint64N(2), Rules: 1 + m.Uint64N(8)/7, Refused: recent(m, m.versions), Ahead: m.IntN(8) == 0}
 	if g.SetState(recent(m, m.states), peerproto.PrefixOf(recent(m, m.states))); m.IntN(8) == 0 {

@@ -109,7 +109,11 @@ func (l *limiter) fit(view *cluster.View, large bool, now time.Duration) {
 			}
 		}
 	}
-	l.idle = max(minLimit, firstLimit*holders/max(hosts, 1))
+	each := firstLimit
+	if large {
+		each *= 8
+	}
+	l.idle = min(max(minLimit, each*holders/max(hosts, 1)), firstLimit)
 	if !l.crowded(now) {
 		l.size = max(l.size, l.idle)
 	}

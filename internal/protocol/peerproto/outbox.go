@@ -76,17 +76,6 @@ func (o *Outbox) Send(to cluster.NodeID, message []byte) {
 	f.bytes = codec.Bytes(o.grown(f.bytes, binary.MaxVarintLen32+len(message)), message)
 }
 
-// Patient is set in the id under which Drain gives the frames of SendPatient. No node has such an id.
-const Patient cluster.NodeID = maxLength >> 1
-
-// SendPatient is Send for a small message that nobody waits for.
-func (o *Outbox) SendPatient(to cluster.NodeID, message []byte) {
-	if to != o.Self {
-		to |= Patient
-	}
-	o.Send(to, message)
-}
-
 // SendLater is Send for a message that is not worth a frame. It leaves with the node's next other message, or once many such wait.
 func (o *Outbox) SendLater(to cluster.NodeID, message []byte) {
 	if o.Into != nil {

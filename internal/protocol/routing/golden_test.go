@@ -8,6 +8,6 @@ import (
 
 func TestGoldenBytes(t *testing.T) {
 	golden.Check(t, map[string]golden.Line{
-		"waybill": golden.Encoding(waybill.append), "record": golden.Encoding((*record).append), "ping": golden.Encoding(ping.append), "pong": golden.Encoding(pong.append),
+		"record": golden.Encoding((*record).append), "ping": golden.Encoding(ping.append), "pong": golden.Encoding(pong.append),
 	})
 }

@@ -7,9 +7,8 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// A node is up for as long as the control group's leader reaches it, even by a detour. Two such nodes may have no
-// third that both reach directly. So the leader is a third node like no other: the ways to it and from it may be detours.
-// Those are never such ways themselves, so no frame passes more than three nodes, or goes round in a circle.
+// The ways to a third node and from it may be detours themselves, which then pass just one node each. So no frame passes more than three, or goes round in a circle.
+// A node is up for as long as the control group's leader reaches it, so the leader's own ways pass only one. As a third, it then joins any two nodes that are up.
 
 // leaderRound is the first round of a probe that also tries the leader, which would be swamped if all rounds did.
 const leaderRound = 3
@@ -28,20 +27,20 @@ func (r *Router) triesLeader(l *link) bool {
 		r.leader != p.third && r.leader != l.id && r.leader != r.env.Self()
 }
 
-// firstHop is the neighbour that gets what is for a third node to pass on.
-func (r *Router) firstHop(third cluster.NodeID) cluster.NodeID {
-	if third == r.leader {
-		return r.thirdFor(third)
+// hopTo is the neighbour that gets a record for a stop on its way.
+func (r *Router) hopTo(stop, from, to cluster.NodeID) cluster.NodeID {
+	if from == r.leader || to == r.leader {
+		return stop
 	}
-	return third
+	return r.thirdFor(stop)
 }
 
 // passOn sends a record of another node's to its receiver.
 func (r *Router) passOn(m *record) {
-	if r.leader == r.env.Self() && m.kind != kindWrapped {
-		r.loadFor(m.to, r.thirdFor(m.to), m)
-	} else {
+	if m.kind == kindWrapped {
 		r.load(r.link(m.to), m)
+	} else {
+		r.loadFor(m.to, r.hopTo(m.to, m.from, m.to), m)
 	}
 }
 

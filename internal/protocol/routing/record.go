@@ -16,11 +16,15 @@ const (
 	kindFrame                    // a whole frame of the channel Control or Ask
 	kindPing
 	kindPong
-	kindFerry   // a waybill and crates
-	kindBypass  // has no fields: the two nodes should not use the express for a while
-	kindRecall  // has no fields: the sender is no hub for now, and what went by express may be lost
-	kindWrapped // another record, on a detour to or from the control group's leader
+	_
+	_
+	_
+	kindWrapped   // another record, on a detour to or from its third node
+	kindDirect    // says for how long the two nodes should bypass the gateways
+	kindForwarded // a label and messages, in the first plane. The next kind is that of the second
 )
+
+func (k kind) isForwarded() bool { return k >= kindForwarded && k < kindForwarded+planes }
 
 // record is one item of a bundle, which is a frame of the channel peerproto.Routed.
 // A node that gets a record for another passes it on.

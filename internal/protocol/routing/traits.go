@@ -12,17 +12,17 @@ type traits uint8
 const (
 	asks    traits = 1 << iota // its receiver owes its sender an answer
 	answers                    // it shows that its sender hears its receiver
-	pinned                     // it never goes by ferry
+	pinned                     // it never goes through gateways
 	loose                      // it may
 )
 
-// largestFerried is the largest frame that goes by express. A larger one costs more in bytes than in packets.
-const largestFerried = 8 << 10
+// largestForwarded is the largest frame that goes through gateways. A larger one costs more in bytes than in packets.
+const largestForwarded = 8 << 10
 
 // traitsOf joins the traits of the messages in one frame.
 func traitsOf(messages []byte) (all traits) {
 	var never traits
-	if len(messages) > largestFerried {
+	if len(messages) > largestForwarded {
 		all, never = pinned, loose
 	}
 	for r := codec.NewReader(messages); r.Len() > 0 && all|never != asks|answers|pinned|loose; {
@@ -73,7 +73,7 @@ func messageTraits(message []byte) traits {
 		if m.Answer {
 			return answers
 		}
-	case peerproto.KindAppeal, peerproto.KindRedirect, peerproto.KindOffer, peerproto.KindPull:
+	case peerproto.KindOffer, peerproto.KindPull:
 		return pinned
 	case peerproto.KindKeyChunk, peerproto.KindProbe, peerproto.KindFetch:
 		return pinned | asks

@@ -6,7 +6,7 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// A peer that seems to owe an answer is taken off the express.
+// A peer that seems to owe an answer is probed, and may lose its gateways.
 func TestAReadThatOnlyHoldsVerdictsIsOwedNoAnswer(t *testing.T) {
 	t.Parallel()
 	for limit, owed := range map[int]bool{0: false, peerproto.SmallPage: true} {

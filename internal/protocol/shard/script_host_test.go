@@ -35,21 +35,21 @@ func nameOf(key string) string { return string(cluster.AppendKey(nil, sim.Entity
 
 // do runs one of these, and reports whether it knows the verb:
 //
-//	a asks k [for a lease] [by ferry]
-//	a commits k pay:s1 [by ferry]   folds event 1 of source s into its copy, with the delegations that came with that
+//	a asks k [for a lease]
+//	a commits k pay:s1              folds event 1 of source s into its copy, with the delegations that came with that
 //	a delegates k pay:s1
 //	a refuses k pay:s1              so the event has arrived, and will be tried again
 //	a repeats v1                    sends a commit or a delegation again
 //	a reads k
 func (h *host) do(verb string, args []string) bool {
-	name, now, ferried := nameOf(args[0]), h.node.Core.Now(), slices.Contains(args, "ferry")
-	ask := peerproto.Acquire{Key: name, Since: now, HostTime: now, WantsLease: slices.Contains(args, "lease"), Ferried: ferried}
+	name, now := nameOf(args[0]), h.node.Core.Now()
+	ask := peerproto.Acquire{Key: name, Since: now, HostTime: now, WantsLease: slices.Contains(args, "lease")}
 	switch verb {
 	case "asks":
 		h.send(ask.Append(nil, h.route()))
 	case "commits":
 		c := h.fold(name, h.event(args))
-		c.Since, c.HostTime, c.Ferried = now, now, ferried
+		c.Since, c.HostTime = now, now
 		h.sendAs(c.Version, " on "+h.version(c.Base), c.Append(nil, h.route()))
 	case "delegates":
 		ask.Delegation = &peerproto.Delegation{ID: h.Rand.Uint64(), Rules: h.copyOf(name).Rules}

@@ -54,7 +54,6 @@ type Set struct {
 	chunk     []byte // holds one while it is encoded
 	handovers []*handover
 	asides    []int // the shards with tables aside that are not being handed over
-	patience  patience
 	watching  watching
 	surveys   surveys
 	// makesSecondCopies is what noteSecondCopies has last found.
@@ -196,7 +195,6 @@ func (s *Set) Tick() {
 	s.Settle()
 	s.renew(s.env.Now)
 	s.tickSurveys()
-	s.tickPatience()
 	s.env.Stats.Homes = uint64(len(s.homes))
 	s.listAwakeHomes()
 	for _, h := range s.awakeHomes {

@@ -50,7 +50,6 @@ type contender struct {
 
 // leaseRequest is a host's request for a monitor.
 type leaseRequest struct {
-	ferried    bool
 	host       cluster.NodeID
 	have       peerproto.Prefix
 	refused    uint64 // the commit that it sent, or 0 for an acquisition

@@ -19,7 +19,7 @@ const (
 // Causes names what frames are sent for.
 var Causes = [...]string{
 	forHop: "asks and grants", forCommit: "commits and dones", forReplication: "replication", forPush: "pushes",
-	forBundle: "ferry and probes", forWatermark: "watermarks", forControl: "control", forOther: "other",
+	forBundle: "bundles and probes", forWatermark: "watermarks", forControl: "control", forOther: "other",
 }
 
 // causeOf goes by a frame's first message that does not only ride along.

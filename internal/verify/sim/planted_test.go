@@ -107,11 +107,6 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsWithCuts"},
 	},
 	{
-		name: "ferried-request-takes-a-lease", file: "protocol/shard/leases.go",
-		old: "if w.ferried { //", with: "if w.ferried && !PLANTED { //",
-		tests: []string{"TestRandomFaults"}, stops: "a ferried request gets no lease",
-	},
-	{
 		name: "lookup-gives-birth-under-old-rules", file: "protocol/shard/settle.go",
 		old: "case h.set.lacksRules():", with: "case h.set.lacksRules() && !PLANTED:",
 		tests: []string{"TestLeaderWithAnOldViewGivesNoBirthOfItsOwn"}, stops: "no monitor that judges is born under replaced rules",
@@ -122,24 +117,19 @@ var bugs = []bug{
 		tests: []string{"TestARealGapStillTimesOut"}, stops: "a deadline fires only below its watermarks",
 	},
 	{
-		name: "carrier-leaves-again", file: "protocol/routing/ferry.go",
-		old: "w.misses < mostMisses", with: "w.misses < mostMisses && !PLANTED",
-		tests: []string{"TestLatenessDoesNotMultiplyTheFerrysFrames"},
+		name: "bundles-keep-no-pace", file: "protocol/routing/forward.go",
+		old: "if now < l.nextTurn {", with: "if now < l.nextTurn && !PLANTED {",
+		tests: []string{"TestFramesAreForwardedOnlyWhereTheyAreMany"},
 	},
 	{
-		name: "express-goes-once", file: "protocol/routing/hub.go",
-		old: "if len(fresh) >= fullHold {", with: "if len(fresh) >= fullHold || PLANTED {",
-		tests: []string{"TestNoCarrierHoldsUpAVerdict"},
+		name: "a-plane-is-left-out", file: "protocol/routing/forward.go",
+		old: "next := self.gateways[plane]", with: "if PLANTED && plane > 0 { break }; next := self.gateways[plane]",
+		tests: []string{"TestNoGatewayHoldsUpAVerdict"},
 	},
 	{
-		name: "a-full-node-is-no-hub", file: "protocol/routing/hub.go",
-		old: ">= behindFrames)", with: ">= behindFrames && !PLANTED)",
-		tests: []string{"TestTheFerryCarriesWhatDirectFramesCannot"},
-	},
-	{
-		name: "nobody-is-nudged", file: "protocol/host/ferry.go",
-		old: "if w.moreWaiting <= 0 ||", with: "if PLANTED || w.moreWaiting <= 0 ||",
-		tests: []string{"TestNobodyWaitsForTheFerry"},
+		name: "a-full-node-is-not-dense", file: "protocol/routing/density.go",
+		old: "d.swamped == countsOver {", with: "d.swamped == countsSwamped && !PLANTED {",
+		tests: []string{"TestGatewaysCarryWhatDirectFramesCannot"},
 	},
 	{
 		name: "one-lane-speaks-for-all", file: "protocol/core/watermarks.go",

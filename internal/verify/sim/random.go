@@ -68,7 +68,7 @@ func runRules(rules string, seed uint64, log io.Writer) error {
 	if seed%7 == cutSeeds {
 		o.Cuts = monitor.CutSizes{Recent: 2 + int(seed%3), Idle: int(seed % 2), Facts: 100, Open: 100}
 	}
-	o.AlwaysFerry, o.RandomHubs = seed%6 == 5, seed%12 == 11
+	o.ForwardByTurns = seed%6 == 5
 	o.CheckResting = seed%2 == 0
 	if seed%3 == 1 {
 		o.LeastHolders = 5

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -55,22 +54,23 @@ func TestALostZoneSwampsNeitherTheLeaderNorTheShards(t *testing.T) {
 	}
 }
 
-// About one seed in three shows the bug.
+// In about one seed of three, no node of the zone is called down for over two seconds.
 func TestACutThatSpreadsOverAZoneDelaysNoVerdictByASecond(t *testing.T) {
 	t.Parallel()
-	var late error
-	for seed := *firstSeed; seed < *firstSeed+16 && late == nil; seed++ {
-		late = spreadCut(t, seed)
+	for _, seed := range []uint64{*firstSeed, *firstSeed + 4, *firstSeed + 6} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			spreadCut(t, seed)
+		})
 	}
-	known.Bug(t, late, "is late, by under 2 s")
 }
 
 // Most nodes of the zone stay up by detours for seconds, while ever fewer hosts reach them.
-func spreadCut(t *testing.T, seed uint64) (late error) {
+func spreadCut(t *testing.T, seed uint64) {
 	t.Helper()
 	const nodes = 120
 	f, err := Trial{
-		Seed: seed, Nodes: nodes, Holders: nodes, Shards: 256, Rate: 3000, Life: 800 * ms, For: 7 * time.Second, Deferrable: 1, RoundTrip: ms,
+		Seed: seed, Nodes: nodes, Holders: nodes, Shards: 256, Rate: 3000, Life: 800 * ms, For: 9 * time.Second, Deferrable: 1, RoundTrip: ms,
 		Costs:    Costs{Frame: 30 * time.Microsecond, KiB: 2 * time.Microsecond, View: 2 * ms},
 		ZoneLoss: ZoneLoss{Over: 5 * time.Second, BothEnds: true, For: time.Hour},
 	}.Run()
@@ -78,14 +78,11 @@ func spreadCut(t *testing.T, seed uint64) (late error) {
 		t.Fatal(err)
 	}
 	for i, s := range f.Seconds {
-		if slowest := s.Latency(1); slowest > 3*time.Second {
-			t.Errorf("seed %d: a verdict of second %d took %v", seed, i, slowest)
-		} else if slowest > time.Second {
-			late = fmt.Errorf("seed %d: a verdict of second %d is late, by under 2 s: it took %v", seed, i, slowest)
+		if slowest := s.Latency(1); slowest > time.Second {
+			t.Errorf("a verdict of second %d took %v", i, slowest)
 		}
 	}
 	if down := f.Seconds[len(f.Seconds)-1].Down; down != nodes/3 {
 		t.Errorf("%d nodes are down in the end", down)
 	}
-	return late
 }

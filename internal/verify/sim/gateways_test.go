@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
@@ -14,7 +15,7 @@ import (
 )
 
 // busyPair is a large cluster in which one host decides 8,000 new keys a second, and another node follows their verdicts.
-// Neither holds shards, and nor do most nodes, so that a fault in a carrier need touch nothing else.
+// Neither holds shards.
 type busyPair struct {
 	*stage
 	host, follower *Node
@@ -22,14 +23,16 @@ type busyPair struct {
 	keys           int
 	sentAt         map[string]time.Duration
 	seen           map[instance]bool
-	worst          time.Duration   // from an event to its verdict
-	carriers       map[*Node]*Node // the one that each node has sent most bundles to, among those without shards
+	worst          time.Duration // from an event to its verdict, unless its shard has a seat on a sick node
+	sick           []cluster.NodeID
+	before         *cluster.View     // any was sick
+	gateways       map[*Node][]*Node // that the two have sent bundles to
 }
 
 func newBusyPair(t *testing.T, seed uint64, holders int) *busyPair {
 	t.Helper()
 	w := New(Options{Seed: seed, Nodes: holders, Shards: 128, Timeouts: Timeouts})
-	p := &busyPair{stage: stageOn(t, w), sentAt: map[string]time.Duration{}, seen: map[instance]bool{}, carriers: map[*Node]*Node{}}
+	p := &busyPair{stage: stageOn(t, w), sentAt: map[string]time.Duration{}, seen: map[instance]bool{}, gateways: map[*Node][]*Node{}}
 	for range 32 {
 		w.AddNode(false)
 	}
@@ -42,19 +45,24 @@ func newBusyPair(t *testing.T, seed uint64, holders int) *busyPair {
 		if p.seen[instanceOf(v)] {
 			p.Failf("given twice: %+v", v)
 		}
-		p.seen[instanceOf(v)], p.worst = true, max(p.worst, p.Now-p.sentAt[v.Key])
+		p.seen[instanceOf(v)] = true
+		shard := &p.before.Shards[p.before.ShardOf(string(cluster.AppendKey(nil, Entity, v.Key)))]
+		if !slices.ContainsFunc(p.sick, func(id cluster.NodeID) bool { return shard.Member(id) != nil }) {
+			p.worst = max(p.worst, p.Now-p.sentAt[v.Key])
+		}
 	}
-	bundles := map[[2]*Node]int{}
+	p.before = w.View()
 	p.Net.Blocked = func(from, to *Node, frame []byte) bool {
-		if frame[0] == peerproto.Routed && !to.holds && to != p.host && to != p.follower {
-			if bundles[[2]*Node{from, to}]++; bundles[[2]*Node{from, to}] >= bundles[[2]*Node{from, p.carriers[from]}] {
-				p.carriers[from] = to
-			}
+		if frame[0] == peerproto.Routed && !from.holds && !slices.Contains(p.gateways[from], to) {
+			p.gateways[from] = append(p.gateways[from], to)
 		}
 		return false
 	}
 	p.reader.Connect(p.follower)
 	p.load(500 * ms)
+	if len(p.gateways[p.host]) != 2 || len(p.gateways[p.follower]) != 2 {
+		t.Fatalf("the host has %d gateways, and the follower %d", len(p.gateways[p.host]), len(p.gateways[p.follower]))
+	}
 	p.worst = 0
 	return p
 }
@@ -66,6 +74,19 @@ func (p *busyPair) load(span time.Duration) {
 		p.Send(p.host, ev(key, "c", "s", 1), func(request.Result) {})
 		p.Run(time.Second / 8000)
 	}
+}
+
+func (p *busyPair) sicken(n *Node, fault func(*Node)) {
+	p.sick = append(p.sick, n.Core.Control().Self())
+	fault(n)
+}
+
+// gatewayOf returns one of the host's, or of the follower's.
+func (p *busyPair) gatewayOf(host bool) *Node {
+	if host {
+		return pick(p.Rand, p.gateways[p.host]...)
+	}
+	return pick(p.Rand, p.gateways[p.follower]...)
 }
 
 func (p *busyPair) awaitAll() {
@@ -85,7 +106,7 @@ func (p *busyPair) takeovers() (sum uint64) {
 func TestBusyNodesFramesDoNotGrowWithTheirPeers(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	for _, holders := range []int{16, 64} {
+	for holders, limit := range map[int]time.Duration{16: 15 * ms, 64: 30 * ms} { // where not all homes are gateways, a frame takes a third leg
 		p := newBusyPair(t, 1, holders)
 		appeals, takeovers := p.host.Core.Stats().Appeals, p.takeovers()
 		p.measure(func() { p.load(500 * ms) })
@@ -94,26 +115,26 @@ func TestBusyNodesFramesDoNotGrowWithTheirPeers(t *testing.T) {
 				t.Errorf("with %d homes, %s has %d frames in place of %d", holders, n.Name, frames, direct)
 			}
 		}
-		if p.worst > 15*ms || p.host.Core.Stats().Appeals != appeals || p.takeovers() != takeovers {
+		if p.worst > limit || p.host.Core.Stats().Appeals != appeals || p.takeovers() != takeovers {
 			t.Errorf("a verdict took %v, and there were %d appeals", p.worst, p.host.Core.Stats().Appeals-appeals)
 		}
 		for _, n := range p.Nodes {
-			if busy := n == p.host || n == p.follower; busy != (n.Core.Stats().Hubs > 0) {
-				t.Errorf("%s is a hub: %v", n.Name, !busy)
+			if busy := n == p.host || n == p.follower; busy != (n.Core.Stats().Dense > 0) {
+				t.Errorf("%s is dense: %v", n.Name, !busy)
 			}
 		}
 		p.awaitAll()
 
 		p.Run(2 * time.Second)
-		clear(p.carriers)
+		clear(p.gateways)
 		p.load(5 * ms)
-		if p.awaitAll(); len(p.carriers) > 0 {
-			t.Error("nodes that have gone quiet still have carriers")
+		if p.awaitAll(); len(p.gateways) > 0 {
+			t.Error("nodes that have gone quiet still use gateways")
 		}
 	}
 }
 
-func TestNoCarrierHoldsUpAVerdict(t *testing.T) {
+func TestNoGatewayHoldsUpAVerdict(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*Node){
 		"frozen":    func(n *Node) { n.Pause(true) },
@@ -123,24 +144,24 @@ func TestNoCarrierHoldsUpAVerdict(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := newBusyPair(t, 1, 16)
-			takeovers := p.takeovers()
-			for _, hub := range []*Node{p.host, p.follower} {
-				fault(p.carriers[hub])
-				if p.load(200 * ms); hub.Core.Stats().CarriersLeft == 0 {
-					t.Errorf("%s has left no carrier", hub.Name)
+			for _, ofHost := range []bool{true, false} {
+				p := newBusyPair(t, *firstSeed, 16)
+				gateway := p.gatewayOf(ofHost)
+				homes, _ := p.heldBy(gateway.Core.Control().Self())
+				takeovers := p.takeovers()
+				p.sicken(gateway, fault)
+				p.load(300 * ms)
+				t.Log("the slowest verdict took", p.worst)
+				if p.awaitAll(); p.worst > 22*ms || p.takeovers() > takeovers+uint64(homes) {
+					t.Errorf("a verdict took %v, and there were %d takeovers", p.worst, p.takeovers()-takeovers)
 				}
-			}
-			t.Log("the slowest verdict took", p.worst)
-			if p.awaitAll(); p.worst > 22*ms || p.takeovers() != takeovers {
-				t.Errorf("a verdict took %v, and there were %d takeovers", p.worst, p.takeovers()-takeovers)
 			}
 		})
 	}
 }
 
 // It would otherwise be swamped just when it is short of time.
-func TestAHubStaysOneWhenItIsLateItself(t *testing.T) {
+func TestADenseNodeStaysSoWhenItIsLateItself(t *testing.T) {
 	t.Parallel()
 	p := newBusyPair(t, 1, 16)
 	p.follower.Pause(true)
@@ -154,27 +175,24 @@ func TestAHubStaysOneWhenItIsLateItself(t *testing.T) {
 		return false
 	}
 	p.load(500 * ms)
-	if stats := p.follower.Core.Stats(); stats.Hubs == 0 || stats.CarriersLeft > 0 {
-		t.Errorf("it is a hub: %v, and has left %d carriers", stats.Hubs > 0, stats.CarriersLeft)
+	if stats := p.follower.Core.Stats(); stats.Dense == 0 || stats.Bypasses > 0 {
+		t.Errorf("it is dense: %v, and has bypassed its gateways %d times", stats.Dense > 0, stats.Bypasses)
 	}
 	p.awaitAll()
 }
 
-func TestHomeGoesPastACarrierThatItCannotReach(t *testing.T) {
+func TestHomeGoesPastAGatewayThatItCannotReach(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	for _, ofHost := range []bool{true, false} {
 		p := newBusyPair(t, 1, 16)
-		carrier := p.carriers[p.follower]
-		if ofHost {
-			carrier = p.carriers[p.host]
-		}
+		gateway := p.gatewayOf(ofHost)
 		var home *Node
 		p.Net.Blocked = func(from, to *Node, frame []byte) bool {
-			if home == nil && from.holds && to == carrier && frame[0] == peerproto.Routed {
+			if home == nil && from.holds && to == gateway && frame[0] == peerproto.Routed {
 				home = from
 			}
-			return from == home && to == carrier && frame[0] != peerproto.Control
+			return from == home && to == gateway && frame[0] != peerproto.Control
 		}
 		p.load(time.Second)
 		first := p.worst
@@ -186,23 +204,23 @@ func TestHomeGoesPastACarrierThatItCannotReach(t *testing.T) {
 	}
 }
 
-func TestAHubsFeedIsWholeOnABadNetwork(t *testing.T) {
+func TestADenseReadersFeedIsWholeOnABadNetwork(t *testing.T) {
 	t.Parallel()
 	p := newBusyPair(t, *firstSeed, 16)
 	p.Net.Loss, p.Net.Repeat, p.Net.Late, p.Net.LateBy, p.reader.Refusing = 0.005, 0.02, 0.02, 50*ms, 0.01
 	p.load(300 * ms)
-	p.carriers[p.follower].PowerOff()
+	p.gatewayOf(false).PowerOff()
 	p.load(300 * ms)
 	p.Net.Loss = 0
 	p.awaitAll()
 }
 
-func TestHubsGoDirectWhenNoCarrierWorks(t *testing.T) {
+func TestDenseNodesGoDirectWhenNoGatewayWorks(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	p := newBusyPair(t, *firstSeed, 16)
 	p.Net.Blocked = func(from, to *Node, frame []byte) bool {
-		return frame[0] == peerproto.Routed && !from.holds && (to == p.host || to == p.follower)
+		return frame[0] == peerproto.Routed && slices.Contains(p.gateways[to], from)
 	}
 	p.load(2 * time.Second)
 	if p.awaitAll(); p.worst > 100*ms {
@@ -216,7 +234,7 @@ func TestDamagedBundlesCrashNothing(t *testing.T) {
 	p.Net.Blocked = func(_, to *Node, frame []byte) bool {
 		if frame[0] == peerproto.Routed && p.chance(0.3) {
 			damaged := slices.Clone(frame)
-			const headers = 21 // of the bundle, its record and its waybill. Damage to a message would be a lie
+			const headers = 15 // of the bundle and its record. Damage to a message would be a lie
 			damaged[1+p.Rand.IntN(min(len(frame), headers)-1)] = byte(p.Rand.Uint32())
 			p.After(0, func() { to.Do(func(c *core.Core) { _ = c.Receive(damaged) }) })
 		}
