@@ -9,3 +9,31 @@ These were written before any machine was started.
 
 One machine can't answer them. Its packets cost a few microseconds and never queue, and the model's price for a packet is a guess that these runs are to check.
 Half the earlier size is enough: 24 holders and 231 hosts give each holder the same events at 55% of the rates, and up to 11,000 frames a second. No sleeping monitors are needed.
+
+## The first runs
+
+Twenty-four machines with six cores held the shards, and 231 with one core each ran a node without shards, 226 of them with the load. The method is that of [the earlier run](where-the-time-goes.md#method), with 3,000 rules.
+The median machine lost 2 to 8% of its cores to its host, and a bare round trip took 1.7 ms, with a p99 of 7 to 28. So these machines were quieter than the 500, and only the rows below compare with each other.
+Each row is one run of 20 s, and all 25 million verdicts were right. "Gateways" is the first build of [the forwarding layer](one-forwarding-layer.md).
+
+| build | events/s offered | a verdict's median and p99, ms | the holders' and the hosts' µs an event | a holder's frames a second | takeovers a second |
+|---|---|---|---|---|---|
+| `12a2a419`, with the ferry and hubs | 55,000 | 42, 113 | 111, 278 | 3,500 | 3 |
+| | 550,000 | 270, **5,624** | 23, 75 | 3,000 | 50 |
+| | 1,000,000, of which it carried 779,000 | 6,836, 16,671 | 22, 77 | 2,700 | 58 |
+| gateways, which sparse nodes don't use | 55,000 | 46, 125 | 82, 252 | 3,400 | 4 |
+| | 275,000 | 67, 122 | 29, 71 | 7,200 | 0 |
+| | 550,000 | 72, 147 | 20, 47 | 7,600 | 2 |
+| | **1,000,000, all carried** | **68, 228** | 19, 33 | 9,600 | 2 |
+| the same, with all frames through gateways | 55,000 | 59, 112 | 107, 259 | 6,400 | 0 |
+| with all frames direct | 55,000 | 47, 101 | 80, 259 | 3,300 | 3 |
+| | 550,000 | 70, 218 | 23, 57 | 14,500 | 29 |
+| with links that send 2.5 times as often | 550,000 | 68, 162 | 24, 52 | 13,400 | 3 |
+| with `--beat 0` | 55,000 | **12, 48** | 196, 346 | 7,700 | 2 |
+| | 550,000 | **45, 103** | 29, 66 | 9,300 | 2 |
+
+1. **A holder bears about 10,000 frames a second.** The median round trip between holders was 1.9 ms at 9,600 frames, 2.9 ms at 13,400 and 5.8 ms at 14,500, while over half of their cores were idle.
+2. **The collapse was the ferry's and the hubs'.** The change to the hosts' limit had not cured it: `12a2a419` has that, and still falls behind with its holders 70% idle. Its one-core hosts passed on 3.8 frames for each event. With no forwarding at all, the same machines kept up with 550,000.
+3. **The beat is now the largest part of the wait.** It adds 45 ms or more to the p99, and saves 30 to 60% of the holders' CPU.
+
+The two runs at 55,000 with p99s of 125 and 101 ms sent their frames in the same way, so a single run's p99 is good to about a quarter.
