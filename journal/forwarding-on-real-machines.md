@@ -14,7 +14,7 @@ Half the earlier size is enough: 24 holders and 231 hosts give each holder the s
 
 Twenty-four machines with six cores held the shards, and 231 with one core each ran a node without shards, 226 of them with the load. The method is that of [the earlier run](where-the-time-goes.md#method), with 3,000 rules.
 The median machine lost 2 to 8% of its cores to its host, and a bare round trip took 1.7 ms, with a p99 of 7 to 28. So these machines were quieter than the 500, and only the rows below compare with each other.
-Each row is one run of 20 s, and all 25 million verdicts were right. "Gateways" is the first build of [the forwarding layer](one-forwarding-layer.md).
+Each row is one run of 20 s, and all 22 million verdicts were right. "Gateways" is the first build of [the forwarding layer](one-forwarding-layer.md).
 
 | build | events/s offered | a verdict's median and p99, ms | the holders' and the hosts' µs an event | a holder's frames a second | takeovers a second |
 |---|---|---|---|---|---|
