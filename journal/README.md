@@ -329,6 +329,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [last-figures-of-the-fourth-release](last-figures-of-the-fourth-release.md) | Last figures of the fourth release. | history |
 | [figures-after-the-rings](figures-after-the-rings.md) | Five nodes beside `5a0151f3`, before the work on cost. | history |
 | [where-the-time-goes](where-the-time-goes.md) | The target at full size: where its time goes, beside the hardware's limit. | current |
+| [forwarding-on-real-machines](forwarding-on-real-machines.md) | What frames cost a holder on hundreds of machines, and what ended the collapse. | current |
 | [new-seeds](new-seeds.md) | Runs on new seeds. | history |
 | [the-promises-of-the-fourth-release](the-promises-of-the-fourth-release.md) | The promises of the fourth release, checked from outside. | history |
 | [two-hours-with-expiry](two-hours-with-expiry.md) | Two hours with expiry and churn. | history |
