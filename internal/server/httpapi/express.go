@@ -3,7 +3,10 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -26,10 +29,10 @@ const (
 //
 // The poller is not the core's, so that a core that is stuck still earns a 503.
 type expressLane struct {
-	server   *Server
-	poller   *poll.Poller
-	returns  *returnListener
-	idleTime time.Duration
+	server                  *Server
+	poller                  *poll.Poller
+	returns                 *returnListener
+	idleTime, firstIdleTime time.Duration
 
 	conns sync.Map // has each *expressConn as a key, until it is closed or released
 	open  sync.WaitGroup
@@ -42,17 +45,17 @@ type expressLane struct {
 	waiting waitingRoom
 }
 
-// Attach makes s the handler of a server that has an IdleTimeout, and does not serve yet.
-// With TLS, the listener under that server must be a poll.Listener.
-func (s *Server) Attach(server *http.Server) error {
+// Attach makes s the handler of a server that has an IdleTimeout, and does not serve yet. It returns what that should serve in place of a listener.
+// With TLS, the one under that must be a poll.Listener.
+func (s *Server) Attach(server *http.Server, listener net.Listener) (net.Listener, error) {
 	polling, stopPolling := context.WithCancel(context.Background())
 	poller, err := poll.Start(polling)
 	if err != nil {
 		stopPolling()
-		return err
+		return nil, err
 	}
 	lane := &expressLane{
-		server: s, poller: poller, returns: newReturnListener(), idleTime: server.IdleTimeout,
+		server: s, poller: poller, returns: newReturnListener(), idleTime: server.IdleTimeout, firstIdleTime: cmp.Or(server.ReadHeaderTimeout, server.IdleTimeout),
 		reader: bufio.NewReaderSize(nil, expressHeadBytes),
 	}
 	server.Handler = lane
@@ -63,7 +66,7 @@ func (s *Server) Attach(server *http.Server) error {
 		lane.discardBody()
 		stopPolling()
 	})
-	return nil
+	return shortcut{listener, lane}, nil
 }
 
 // discardBody returns once every request that has begun is answered, and every connection closed.
@@ -115,20 +118,56 @@ func (x *expressLane) adopt(w http.ResponseWriter, r *http.Request) bool {
 	if released, ok := conn.(*poll.Released); ok {
 		early, released.Unread = append(bytes.Clone(early), released.Unread...), nil
 	}
-	adopted, err := x.poller.Adopt(conn)
-	if err != nil {
-		x.server.log.Warn("dropped a sender's connection", "from", r.RemoteAddr, "error", err)
-		return true
+	x.serve(conn, r.Clone(x.server.ctx), early)
+	return true
+}
+
+// serve takes a connection, with its first request if that has begun. It needs the lock joining.
+func (x *expressLane) serve(conn net.Conn, r *http.Request, early []byte) {
+	c := &expressConn{lane: x, from: conn.RemoteAddr().String()}
+	var err error
+	if c.conn, err = x.poller.Adopt(conn); err != nil {
+		x.server.log.Warn("dropped a sender's connection", "from", c.from, "error", err)
+		return
 	}
-	c := &expressConn{lane: x, conn: adopted, from: r.RemoteAddr, tls: r.TLS}
 	x.open.Add(1)
 	x.conns.Store(c, nil)
 	c.mu.Lock()
-	c.timer = time.AfterFunc(bodyTimeout, c.expire)
-	c.begin(r.Clone(x.server.ctx))
+	if c.timer = time.AfterFunc(bodyTimeout, c.expire); r == nil {
+		c.enter(idle, x.firstIdleTime)
+	} else {
+		c.tls = r.TLS
+		c.begin(r)
+	}
 	c.mu.Unlock()
-	adopted.Serve(c, early)
-	return true
+	c.conn.Serve(c, early)
+}
+
+// shortcut is a listener that gives the lane its plain connections while posts wait. A backlog opens thousands,
+// and each would cost net/http a goroutine and two buffers, only to be handed over.
+type shortcut struct {
+	net.Listener
+	lane *expressLane
+}
+
+// Accept implements net.Listener.
+func (l shortcut) Accept() (net.Conn, error) {
+	for {
+		if conn, err := l.Listener.Accept(); err != nil || !l.lane.takesAtOnce(conn) {
+			return conn, err
+		}
+	}
+}
+
+func (x *expressLane) takesAtOnce(conn net.Conn) bool {
+	x.joining.RLock()
+	defer x.joining.RUnlock()
+	_, secure := conn.(*tls.Conn)
+	takes := !secure && x.server.ingest.Crowded() && poll.Below(x.server.options.Lasting, conn) && x.server.ctx.Err() == nil
+	if takes {
+		x.serve(conn, nil, nil)
+	}
+	return takes
 }
 
 // readHead returns the request that data begins with and the length of its head, or nil if it is not for this lane.

@@ -43,7 +43,8 @@ func startExpressWith(t *testing.T, o Options, listen func(*httptest.Server), id
 				c.adoptions.Add(1)
 			}
 		}
-		if err := s.Config.Handler.(*Server).Attach(s.Config); err != nil {
+		var err error
+		if s.Listener, err = s.Config.Handler.(*Server).Attach(s.Config, s.Listener); err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = s.Config.Close() })
@@ -344,7 +345,24 @@ func TestPostsWaitInTheLaneWithNoGoroutinesAndHoldTheDeadlines(t *testing.T) {
 		other.write(post) // and joins the lane at once
 		callers = append(callers, other)
 	}
-	c.eventually("all are in the lane", func() bool { return c.adoptions.Load() == 1+posts })
+	c.eventually("all wait in the lane", func() bool {
+		waiting := 0
+		for key := range c.http.Config.Handler.(*expressLane).conns.Range {
+			conn := key.(*expressConn)
+			if conn.mu.Lock(); conn.stage == detoured {
+				waiting++
+			}
+			conn.mu.Unlock()
+		}
+		return waiting == 1+posts
+	})
+	if n := c.adoptions.Load(); n != 1 {
+		t.Errorf("%d connections have gone through net/http", n)
+	}
+	other := &caller{}
+	other.connect(c.harness)
+	other.write("GET /v1/cluster HTTP/1.1\r\nHost: rove\r\nAuthorization: Bearer " + testToken + "\r\n\r\n")
+	c.contains(other.answer(), "200")
 	c.eventually("the deadlines wait", func() (noted bool) {
 		c.locked(func() { noted = slices.Contains(c.noted, anyKey) })
 		return noted

@@ -210,11 +210,12 @@ func run(ctx context.Context, cfg Config) error {
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
 	defer server.Close()
-	if err := handler.Attach(server); err != nil {
+	callers, err := handler.Attach(server, listener)
+	if err != nil {
 		return err
 	}
 	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(callers); !errors.Is(err, http.ErrServerClosed) {
 			failed <- err
 		}
 	}()
