@@ -23,14 +23,15 @@ const maxNames, maxLost = 512, 8
 type roll struct {
 	heard, wanted time.Duration
 	// missing has the digests of senders that their nodes can't reach, and found those that another node has taken over.
-	missing, found []uint64
-	lost           []cluster.Span
-	proofs         map[uint64]time.Duration // see stores.go
+	// alive has those that another hears, and can't take over until they answer a roll.
+	missing, found, alive []uint64
+	lost                  []cluster.Span
+	proofs                map[uint64]time.Duration // see stores.go
 }
 
 func (r *roll) merge(other *roll) {
 	r.heard, r.wanted = min(r.heard, other.heard), max(r.wanted, other.wanted)
-	r.missing, r.found = append(r.missing, other.missing...), append(r.found, other.found...)
+	r.missing, r.found, r.alive = append(r.missing, other.missing...), append(r.found, other.found...), append(r.alive, other.alive...)
 	r.lost = withSpans(r.lost, other.lost...)
 	for digest, through := range other.proofs {
 		r.prove(digest, through)
@@ -40,7 +41,7 @@ func (r *roll) merge(other *roll) {
 // shorten keeps other names in each round, so that all get their turn.
 func (r *roll) shorten(round time.Duration) {
 	start := uint64(round) * 0x9e3779b97f4a7c15
-	for _, names := range []*[]uint64{&r.missing, &r.found} {
+	for _, names := range []*[]uint64{&r.missing, &r.found, &r.alive} {
 		slices.SortFunc(*names, func(a, b uint64) int { return cmp.Compare(a-start, b-start) })
 		*names = slices.Compact(*names)
 		*names = (*names)[:min(len(*names), maxNames)]
@@ -48,12 +49,12 @@ func (r *roll) shorten(round time.Duration) {
 }
 
 func (r *roll) append(b []byte) []byte {
-	if r.heard == 0 && r.wanted == 0 && len(r.missing)+len(r.found)+len(r.lost)+len(r.proofs) == 0 {
+	if r.heard == 0 && r.wanted == 0 && len(r.missing)+len(r.found)+len(r.alive)+len(r.lost)+len(r.proofs) == 0 {
 		return b
 	}
 	b = peerproto.AppendTime(peerproto.AppendTime(b, r.heard), r.wanted)
 	b = appendSpans(codec.AppendList(codec.AppendList(b, r.missing, codec.Fixed64), r.found, codec.Fixed64), r.lost)
-	return appendMap(b, r.proofs, appendDigestTime)
+	return codec.AppendList(appendMap(b, r.proofs, appendDigestTime), r.alive, codec.Fixed64)
 }
 
 func (r *roll) read(in *codec.Reader) {
@@ -64,6 +65,7 @@ func (r *roll) read(in *codec.Reader) {
 		for range in.Count() {
 			r.prove(in.Fixed64(), peerproto.ReadTime(in))
 		}
+		r.alive = codec.ReadList(in, (*codec.Reader).Fixed64)
 	}
 }
 

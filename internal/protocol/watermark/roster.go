@@ -179,6 +179,8 @@ func (n *Node) speakForSenders(w *Word, m Moment) {
 		}
 		if n.isMissing(s) {
 			w.roll.missing = append(w.roll.missing, s.digest)
+		} else if s.sought != 0 && !s.excused {
+			w.roll.alive = append(w.roll.alive, s.digest)
 		}
 	}
 	for _, s := range r.found {
@@ -195,6 +197,11 @@ func (n *Node) reviewSenders(m Moment, w *Word) {
 			continue
 		} else if s.excused = true; len(s.lines) == 0 {
 			r.forget(s)
+		}
+	}
+	for _, digest := range w.roll.alive { // it stays missing here, but is not given up
+		if s := r.byDigest[digest]; s != nil && n.isMissing(s) {
+			s.seen, s.calm = m.Now, max(s.calm, n.standing.hearing-2*missingAfter)
 		}
 	}
 	for _, digest := range w.roll.missing {

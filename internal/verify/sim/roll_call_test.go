@@ -316,6 +316,23 @@ func TestASenderThatMovesOrFinishesIsNotAwaited(t *testing.T) {
 	}
 }
 
+// Its new node can't take it over, since it answers no roll while an event waits.
+func TestASenderThatHasMovedIsNotGivenUpWhileItsEventsWait(t *testing.T) {
+	s, sender := rollStage(t)
+	stalled := true
+	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return stalled && kind == peerproto.KindCommit })
+	sender.Leave()
+	sender.Bound = s.witness
+	sender.Move(s.witness)
+	sender.Emit(askEvent)
+	at := s.home.clusterTime()
+	s.Run(2 * Timeouts.Pending)
+	stalled = false
+	if s.wantHearing(cluster.AllHeard, 10*time.Second); len(s.Vanished) > 0 || s.home.Core.Hearing(Entity, "k", at) != cluster.AllHeard {
+		t.Errorf("%q have vanished, and the hearing is %v", s.Vanished, s.home.Core.Hearing(Entity, "k", at))
+	}
+}
+
 func TestASenderThatDiesIsReportedThoughNothingIsInDoubt(t *testing.T) {
 	s, sender := rollStage(t)
 	sender.Kill()
