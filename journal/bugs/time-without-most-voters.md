@@ -14,9 +14,11 @@ This is no bug, but the promise did not say when a cluster is down.
 | All are killed. One had run on, and returns after the four have served. | `satisfied` |
 
 **Why the last is within the promise.** A paused process writes nothing. So the four start from the same disks, and get the same messages, as if all five had lost power when the pause began. In that run the time must not count.
-No design can tell the two apart without waiting for the fifth machine, and the promises let one machine fail. So a cluster is down while most of its voters are stopped or paused. That time counts only if a node that ran through it is heard first.
+No design can tell the two apart without waiting for the fifth machine, and the promises let one machine fail. So a cluster is down while most of its voters are stopped or paused. That time is sure to count only if a node that worked through it is heard first.
 
-**The oracle** had counted a paused voter as running. In the seed that we traced, two of three voters were paused for 5 s, one woke and was killed before it had any company, and the third was still starting.
-The oracle now adds such time to an outage that follows before there is a leader, and to no other. The seed then passes.
+**The oracle** had counted a paused voter as running. On the build that first showed it, 2 of 10,000 seeds failed. In one, two of three voters were paused for 5 s, and one woke and was killed before it had saved the time.
+In the other, two were paused while the third started. That one was elected by one that had just woken, whose clock could as well have leapt, so the second for which the starter had stood still was left out.
 
-Another failing seed of the same test was [a real bug](a-trigger-from-lost-time-gave-more.md), so a failure of it needs reading.
+The oracle now leaves such time out of an answer's lateness, but only if a node starts before there is a leader. Its demands on timely answers are as they were. Both seeds then pass.
+
+A third failing seed was [a real bug](a-trigger-from-lost-time-gave-more.md), and the new oracle still finds it.

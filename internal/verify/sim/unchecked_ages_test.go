@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 func (s *stage) lateAnswerPassed() error {
@@ -49,6 +50,7 @@ func TestALateAnswerDoesNotPassAfterAStandstillThoughItOvertakesItsTrigger(t *te
 				s.Run(raceWithin)
 				s.suspend(host, 450*ms)
 				s.ack(host, answerEvent)
+				s.Run(time.Second) // or the trigger's stamp would be just as early
 				s.ack(s.home, askEvent)
 				return s.lateAnswerPassed()
 			})
@@ -76,6 +78,36 @@ func TestACheckOfTheTimeCoversNoLaterStandstill(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// The home's machine is suspended too briefly for a takeover, and with it another voter, which is then the first to tell it the time.
+func TestALateAnswerDoesNotPassAtAHomeThatStoodStillWithAnotherVoter(t *testing.T) {
+	const suspended, late = 350 * ms, 300 * ms
+	for _, overtakes := range []bool{false, true} {
+		for phase := range time.Duration(5) {
+			t.Run(fmt.Sprint("overtakes ", overtakes, " ", phase*20*ms), func(t *testing.T) {
+				s := raceStage(t)
+				fellow := s.followingSpare()
+				s.Run(phase * 20 * ms)
+				due := s.Now + raceWithin
+				if s.emit(askEvent, 0); !overtakes {
+					s.ack(s.home, askEvent)
+				}
+				s.Run(due + late - suspended - s.Now)
+				heardFrom := s.Now + suspended + 30*ms
+				s.Net.Blocked = func(from, _ *Node, frame []byte) bool {
+					return from != s.home && from != fellow && frame[0] != peerproto.Data && s.Now > heardFrom-50*ms && s.Now < heardFrom
+				}
+				s.suspend(s.home, suspended, fellow)
+				s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{s.home}, answerEvent))
+				s.Run(time.Second)
+				s.ack(s.home, askEvent)
+				if err := s.lateAnswerPassed(); err != nil {
+					t.Error(err)
+				}
+			})
+		}
 	}
 }
 
