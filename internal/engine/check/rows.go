@@ -20,7 +20,7 @@ func (f *folder) readRow(key monitor.RowKey) (row []byte, known bool) {
 
 // saveRows is due after each fold.
 func (f *folder) saveRows(s *slot, m *monitor.Monitor) error {
-	m.ForgetSparePieces()
+	m.ForgetNeedlessPieces()
 	for _, row := range m.NewRows() {
 		if err := f.attic.put(rowName(s, row.Key), row.Bytes); err != nil {
 			return err

@@ -80,7 +80,7 @@ func (m *Monitor) legacy() rules.Legacy {
 	return rules.Legacy{
 		Withdrawn: m.isWithdrawn, Late: m.isLate, Holds: func(t *rules.Type) bool { return held.Has(t.Index) },
 		Unaware: m.isUnaware, MissesTriggers: m.mayMissTriggers,
-		Thinned: m.cut.steps > 1, Abridged: m.flags&abridged != 0, Adopted: m.flags&adopted != 0, Untracked: m.format == untrackedFormat,
+		Thinned: m.old.Steps() > 1, Abridged: m.flags&abridged != 0, Adopted: m.flags&adopted != 0, Untracked: m.format == untrackedFormat,
 	}
 }
 
@@ -121,15 +121,14 @@ func (a *adoption) rewrite() {
 	a.renumberRules()
 	settler{a.Monitor}.adopt(a)
 	a.renumberWaiters(waiters)
-	a.renumberCut()
-	a.renumberShares()
+	a.old.Adopt(a.Succession)
 	for f, fact := range a.history.facts {
 		a.history.facts[f].typ = int32(a.descents[fact.typ].Type.Index)
 	}
 	a.rules = a.New
 	a.flags = a.flags&^(stranded|pared) | adopted
 	a.compact()
-	a.dropSparePieces()
+	a.dropNeedlessPieces()
 	for _, t := range a.closedTriggers {
 		a.out.say(CameLate)
 		a.give(t.rule, t.id, verdict.Inconclusive, verdict.NoStart)
@@ -281,7 +280,7 @@ func (a *adoption) renumberRules() {
 		if heir != nil && rule.Index < len(a.ruleFlags) {
 			ruleFlags[heir.Index] = a.ruleFlags[rule.Index]
 		}
-		if heir != nil && decided && rule.Shadow && rule.Kind == rules.Never && a.cut.steps > 1 { // a cut by 4e200e32 kept nothing for it
+		if heir != nil && decided && rule.Shadow && rule.Kind == rules.Never && a.old.Steps() > 1 { // a cut by 4e200e32 kept nothing for it
 			ruleFlags[heir.Index] |= late
 		}
 		if decided && (rule.Shadow || heir == nil && !rule.Unordered) || a.isTried(rule) {
@@ -312,61 +311,6 @@ func (m *Monitor) isTried(rule *rules.Rule) bool { return m.flagsOf(rule)&tried 
 func (m *Monitor) markAfterTrial(rule *rules.Rule, found string) {
 	m.markFor(rule, verdict.NoStart, "rule "+clip(rule.Name)+" finds "+found+" at event "+name(m.current.id)+
 		", but can't give its one such verdict, since a trial or another rule has had its name on this key")
-}
-
-func (a *adoption) renumberCut() {
-	terms, standIns, losses := map[int]int{}, map[member]search.StandIn{}, make([][]loss, 2*len(a.New.Rules))
-	doubted := make([]doubts, len(a.New.Rules))
-	for i, heir := range a.Heirs {
-		if heir == nil {
-			continue
-		}
-		theirs := heir.Terms()
-		for k, term := range a.Old.Rules[i].Terms() {
-			terms[term.Index] = theirs[k].Index
-		}
-		copy(losses[2*heir.Index:][:2], a.cut.losses[min(2*i, len(a.cut.losses)):])
-		if i < len(a.cut.doubted) {
-			doubted[heir.Index] = a.cut.doubted[i]
-		}
-	}
-	for at, s := range a.cut.standIns {
-		if term, ok := terms[at.term]; ok {
-			standIns[member{at.fact, term}] = s
-		}
-	}
-	a.cut.standIns, a.cut.losses, a.cut.doubted = standIns, losses, doubted
-}
-
-// renumberShares gives each share the hazes that its rules had. A new rule may have borrowed the facts of any.
-func (a *adoption) renumberShares() {
-	var from [shareBits]shareSet
-	for _, rule := range a.New.Rules {
-		if was := a.Old.Rule(rule.Name); was != nil && a.Heirs[was.Index] != nil {
-			from[rule.Share%shareBits] |= shareOf(was)
-		} else {
-			from[rule.Share%shareBits] = a.allShares()
-		}
-	}
-	if len(a.New.Rules) == 0 {
-		from[0] = a.allShares()
-	}
-	for _, z := range a.history.hazes {
-		for k, b := range z {
-			z[k].shares = 0
-			for i, old := range from {
-				if b.shares&old != 0 {
-					z[k].shares |= shareAt(i)
-				}
-			}
-		}
-	}
-	for i, old := range from {
-		if old&^shareAt(i) != 0 {
-			a.cut.lineup++
-			return
-		}
-	}
 }
 
 func (m *Monitor) compactSpent() {

@@ -33,7 +33,7 @@ func (a *adoption) findStarts() {
 	h := &a.history
 	if a.cut.retired {
 		a.flags |= restarted
-		a.cut.lineup++
+		a.old.ChangeLineup()
 	}
 	a.flags &^= started
 	for i := range h.sources {

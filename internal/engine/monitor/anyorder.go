@@ -10,7 +10,7 @@ import (
 // Later events answer it as they do for any expect rule. See journal/order-any.md.
 func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 	s, g, plan := &m.search, m.instances.groupOf(i), rule.Plans[0]
-	c, level := &m.derived.spare, &plan.Levels[0]
+	c, level := &m.derived.scratch, &plan.Levels[0]
 	m.allowSearch(rule)
 	s.Start(plan, true)
 	s.Pick(rules.Trigger, rule.When, int(g.fact))
@@ -35,7 +35,7 @@ func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 			return
 		}
 	}
-	if m.anyLoss(rule, allLosses, func(l loss) bool { return l.latest.Unix() >= allowed.from }) {
+	if m.old.LostSince(rule, allowed.from) {
 		m.doubtTrigger(rule, int(g.fact))
 	}
 }

@@ -9,9 +9,9 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// A missing edge leads from an event that is recorded beside a root to that root. Such an event is a stray. It matters to a rule
+// A missing edge leads from an event that is recorded beside a root to that root. Such an event is a neighbour. It matters to a rule
 // that seeks it if it is also beside a trigger, or beside an unsure event whose past the rule reads, which makes a knot.
-// While a doubt is pending, every event counts as a stray. Of two events one becomes ready last, so it is enough to look then.
+// While a doubt is pending, every event counts as a neighbour. Of two events one becomes ready last, so it is enough to look then.
 
 // lookBeside is due before the current event is judged. It spoils the holds and the settled verdicts that it may lie in the true past of.
 func (s settler) lookBeside() {
@@ -32,7 +32,7 @@ func (s settler) lookBeside() {
 	}
 	for i, h := range d.open() {
 		if s.work.Visit(1); seeking.Has(h.rule) && h.trigger.seq > 0 && h.content < spoiled && c.beside.Has(h.fact) {
-			s.sayStray(len(s.history.facts))
+			s.sayNeighbour(len(s.history.facts))
 			s.fill(d.released+i, spoiled, verdict.Inconclusive, verdict.Unordered)
 		}
 	}
@@ -68,7 +68,7 @@ func (s settler) seekKnot(rule *rules.Rule, term *rules.Term) {
 	}
 	anyUnsure := s.doubtsAllFor(rule)
 	if term.Follower && (c.unsure || anyUnsure) {
-		if _, found := s.strayBeside(rule); found {
+		if _, found := s.neighbourBeside(rule); found {
 			s.knot(rule, term)
 		}
 	}
@@ -81,7 +81,7 @@ func (s settler) seekKnot(rule *rules.Rule, term *rules.Term) {
 		}
 		found := s.lostBesideCurrent(rule)
 		for f := range s.search.Possible(follower).Facts().Common(c.beside, 0) {
-			if s.work.Visit(1); anyUnsure || s.isOld(f) || s.history.isUnsure(s.history.placeOf(f)) {
+			if s.work.Visit(1); anyUnsure || s.old.IsOld(f) || s.history.isUnsure(s.history.placeOf(f)) {
 				found = true
 				break
 			}
@@ -98,14 +98,14 @@ func (s settler) knot(rule *rules.Rule, follower *rules.Term) {
 	}
 }
 
-// strayBeside reports whether a rule seeks a stray beside the current event, and returns it unless a cut has taken it.
-func (s settler) strayBeside(rule *rules.Rule) (f int, found bool) {
+// neighbourBeside reports whether a rule seeks a neighbour beside the current event, and returns it unless a cut has taken it.
+func (s settler) neighbourBeside(rule *rules.Rule) (f int, found bool) {
 	if len(s.current.beside) == 0 {
 		return none, false
 	}
 	for _, term := range rule.Sought {
 		for f := range s.search.Possible(term).Facts().Common(s.current.beside, 0) {
-			if s.doubts.raised != 0 || s.isStray(f) {
+			if s.doubts.raised != 0 || s.isNeighbour(f) {
 				return f, true
 			}
 		}
@@ -113,9 +113,9 @@ func (s settler) strayBeside(rule *rules.Rule) (f int, found bool) {
 	return none, s.lostBesideCurrent(rule)
 }
 
-// isStray takes an old fact for one, since it may stand in for others.
-func (s settler) isStray(f int) bool {
-	if s.isOld(f) {
+// isNeighbour takes an old fact for one, since it may stand in for others.
+func (s settler) isNeighbour(f int) bool {
+	if s.old.IsOld(f) {
 		return true
 	}
 	s.current.past = s.history.AppendShadow(s.current.past[:0], f, nil)
@@ -134,16 +134,15 @@ func (s settler) isStray(f int) bool {
 
 // lostBesideCurrent reports whether a cut has taken facts that a rule seeks, and that may lie beside the current event.
 func (s settler) lostBesideCurrent(rule *rules.Rule) bool {
-	beside := func(l loss) bool { return l.kind != lostTriggers && s.current.beside.Has(l.fact) }
-	return slices.ContainsFunc(s.lossesOf(rule), beside) || rule.Given != nil && slices.ContainsFunc(s.lossesOf(rule.Given), beside)
+	return s.old.LostAmong(rule, s.current.beside) || rule.Given != nil && s.old.LostAmong(rule.Given, s.current.beside)
 }
 
 // sayBeside writes why a missing edge could change a rule's verdict on the current event, and reports whether it could.
 func (s settler) sayBeside(rule *rules.Rule) bool {
-	f, found := s.strayBeside(rule)
+	f, found := s.neighbourBeside(rule)
 	switch {
 	case f != none:
-		s.sayStray(f)
+		s.sayNeighbour(f)
 	case found || s.doubts.of(rule.Index).flags&knotted != 0:
 		s.out.say("it", MayHaveMorePast, ", and some events that the rule looks for have no recorded order")
 		s.blameDoubt()
@@ -156,8 +155,8 @@ func (s settler) sayBeside(rule *rules.Rule) bool {
 // NothingOrders stands before the event that keeps a trigger's doubt from settling.
 const NothingOrders = ", and nothing orders it with "
 
-// sayStray names one that is beside a trigger: a fact, or the current event.
-func (s settler) sayStray(f int) {
+// sayNeighbour names one that is beside a trigger: a fact, or the current event.
+func (s settler) sayNeighbour(f int) {
 	s.out.say("it", MayHaveMorePast, NothingOrders)
 	s.sayEvent(f)
 	s.blameDoubt()
@@ -193,7 +192,7 @@ func (s settler) findSureMatch(role *rules.Role) bool {
 	}
 	s.search.BeWary(true)
 	found := s.search.Replace(func() bool {
-		return s.search.EndingHere(role.Term.Whole, role.Term, rules.True) == rules.True && !s.work.Exhausted() && !s.cutSpoilsMatch(role.Rule)
+		return s.search.EndingHere(role.Term.Whole, role.Term, rules.True) == rules.True && !s.work.Exhausted() && !s.old.SpoilsMatch(role.Rule)
 	})
 	s.search.BeWary(false)
 	return found

@@ -117,17 +117,17 @@ func (m *Monitor) compactSteps(old []byte) {
 	}
 	body := func(s *step) []byte { return old[s.body.start:s.body.end] }
 	previous := none
-	for i := max(1, m.cut.steps); i < len(h.steps); i++ {
+	for i := max(1, m.old.Steps()); i < len(h.steps); i++ {
 		s := &h.steps[i]
 		run(int(s.source), s.seq-h.steps[s.previous].seq-1)
-		if s.haze != 0 || s.tag == 0 {
-			m.log = h.hazeOf(int32(i)).append(m.begin(tagHaze))
+		if len(m.old.UncertaintyOf(int32(i))) > 0 || s.tag == 0 {
+			m.log = m.old.UncertaintyOf(int32(i)).Append(m.begin(tagUncertainty))
 		}
 		m.log = append(m.beginReady(s.tag|noDigest, int(s.source), previous, ""), body(s)...)
 		previous = int(s.source)
 		again := 0
 		for _, t := range h.steps[i+1:] {
-			if !s.isFact() || s.tag&edgeBits != 0 || t.tag != s.tag || t.haze != 0 || t.source != s.source ||
+			if !s.isFact() || s.tag&edgeBits != 0 || t.tag != s.tag || len(m.old.UncertaintyOf(int32(i+1+again))) > 0 || t.source != s.source ||
 				t.seq != s.seq+uint64(again)+1 || !bytes.Equal(body(&t), body(s)) {
 				break
 			}

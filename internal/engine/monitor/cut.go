@@ -2,37 +2,18 @@ package monitor
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/cut"
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/engine/search"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
 
-// A key that never ends has its old history folded into a cut. See journal/cuts.md.
-//
-// The old steps that later events are likely to name stay as they are, and are the cut's ports. Whatever is known of a later
-// event's past, its old part is thus the past of some ports. So the old facts that lie before the same ports, a zone, are
-// seen all together or not at all, and a rule needs only a few of each zone (keep.go).
-//
-// The invariant is that an event with no haze (haze.go) gets the verdicts that the whole history would give it,
-// but for a rule that has a loss in its sight. The others are those verdicts, or "limit".
-
-// CutSizes says how much a cut leaves. Tests make it small.
-type CutSizes struct {
-	// Recent is how many of the latest events no cut takes. One is made after each half as many.
-	Recent int
-	// Idle is how many sources with no recent event keep their last step as a port, for each kind that likelySources knows.
-	Idle int
-	// Facts bounds the old facts that the rules of one share keep, and Open their old triggers with open instances.
-	Facts, Open int
-	// Gaps bounds the ports of the events that wait past their timeout, and sets the rest of their allowance. 0 stands for the usual number.
-	Gaps int
-}
+// CutSizes says how much a cut leaves.
+type CutSizes = cut.Sizes
 
 // CutAt replaces the usual sizes, unless they are zero. That holds until the next Load.
 func (m *Monitor) CutAt(sizes CutSizes) {
@@ -42,46 +23,22 @@ func (m *Monitor) CutAt(sizes CutSizes) {
 	}
 }
 
-// cut is what a state says about its cuts.
-type cut struct {
+// cuts is what a state says about when it has been cut, and about the sources that were retired then.
+type cuts struct {
 	number int    // of the latest, or 0
 	salt   uint64 // sets this monitor's rows apart from those of any earlier one of its key
 	ready  uint64 // how many events were ready at the latest
-	// The steps and facts below these are old. coming has where the next two cuts will end.
-	steps, facts int
-	coming       [2]int
-	// doubted has, by rule, the facts whose open instances may have been answered by an event that is hazy or given up.
-	doubted []doubts
+	coming [2]int // where the next two will end, among the steps
 
 	ages     []age  // by source, as far as a cut or a row has told
 	retired  bool   // some source has been
 	departed uint64 // the events of those that are
-	anchors  []anchor
-	anchored int // how many there have been
-	// lineup counts the adoptions that have changed what a shareSet means, or what a start is.
-	lineup int
-
-	standIns map[member]search.StandIn
-	losses   [][]loss // by subject
 }
 
-// doubts is all facts below some, and a few others.
-type doubts struct {
-	below  int
-	others bitset.Set
-}
-
-func (m *Monitor) isDoubted(rule *rules.Rule, f int) bool {
-	return m.cut.number > 0 && (f < m.cut.doubted[rule.Index].below || m.cut.doubted[rule.Index].others.Has(f))
-}
-
-// doubtTrigger is due when a search for what it waits for has failed, and might not have in the whole history.
+// doubtTrigger is due when a search for what it waits for has failed, and might not have in the whole history. none stands for all old ones.
 func (m *Monitor) doubtTrigger(rule *rules.Rule, f int) {
 	m.commit(codec.Uint(codec.Uint(m.begin(tagDoubted), rule.Index), f+1))
 }
-
-// member is a fact in the role of a term.
-type member struct{ fact, term int }
 
 // HasCut reports whether the monitor has had one.
 func (m *Monitor) HasCut() bool { return m.cut.number > 0 }
@@ -114,60 +71,45 @@ func (m *Monitor) cutIfDue() bool {
 		m.regainSight()
 	}
 	m.findNames()
-	m.endOldestInstances()
-	m.work.AllowAll()
-	c := cutter{Monitor: m, steps: m.cut.coming[0], facts: m.history.FactsBelow(m.cut.coming[0])}
-	for _, stage := range []func(){c.noteOutsiders, c.ageSources, c.findParents, c.findViews, c.divideAndKeep, c.findCovers, c.rewrite} {
-		if m.work.Stopped() {
-			return true
+	steps := m.cut.coming[0]
+	m.noteOutsiders(m.history.FactsBelow(steps))
+	m.ageSources()
+	plan := m.old.Plan(m.requestCut(steps), cutView{m})
+	if plan == nil {
+		return true
+	}
+	for _, rule := range m.rules.Rules {
+		if plan.Thins(rule) {
+			m.commit(m.appendRuleFlags(rule.Index, thinned))
 		}
-		stage()
+	}
+	if plan.Fits() {
+		(&renumbering{Monitor: m, plan: plan}).rewrite(steps)
 	}
 	if !m.work.Abandoned() {
 		m.cut.number, m.cut.ready, m.cut.coming = m.cut.number+1, m.readyEvents(), [2]int{m.cut.coming[1], len(m.history.steps)}
 		m.flags |= hasCut
 		m.unthrottle()
 		m.compact()
-		m.dropSparePieces()
+		m.dropNeedlessPieces()
 		m.findNames() // for the rest of this Fold
 	}
 	return true
 }
 
-// regainSight makes the blind steps hazy, so that what follows them is judged again as far as it can be.
+// regainSight makes the blind steps uncertain, so that what follows them is judged again as far as it can be.
 // They may hide any fact so far, so the coming cut takes all.
 func (m *Monitor) regainSight() {
 	h := &m.history
 	for i := range h.steps {
 		if s := &h.steps[i]; s.tag == blindStep {
-			s.tag, s.haze = 0, h.addHaze(haze{{cover: lostPast, shares: m.allShares()}})
+			s.tag = 0
+			m.old.SetUncertainty(int32(i), m.old.Unrecorded())
 			h.Link(int32(i), s.previous)
 		}
 	}
 	m.cut.coming = [2]int{len(h.steps), len(h.steps)}
 	m.flags |= wasBlind
-}
-
-// endOldestInstances gives up those for whose triggers the coming cut has no room.
-func (m *Monitor) endOldestInstances() {
-	old, triggers := int32(m.history.FactsBelow(m.cut.coming[0])), make([]bitset.Set, len(m.rules.Shares))
-	for i, g := range m.instances.openFrom(m.instances.first) {
-		if g.fact != none && g.fact < old {
-			triggers[m.rules.Rules[g.rules[i-g.first]].Share].Add(int(g.fact))
-		}
-	}
-	claims := make([]claim, len(triggers))
-	for share, facts := range triggers {
-		claims[share] = claim{share: share, facts: slices.Collect(facts.Members())}
-	}
-	m.ration(claims, m.sizes.Open)
-	for i, g := range m.instances.openFrom(m.instances.first) {
-		rule := m.rules.Rules[g.rules[i-g.first]]
-		if c := &claims[rule.Share]; c.granted < len(c.facts) && g.fact != none && int(g.fact) <= c.facts[c.granted] && m.instances.awaits(i) {
-			m.evict(rule, i, int(g.fact))
-		}
-	}
-	m.pay()
 }
 
 // evict ends an open instance for lack of room. Its verdict is owed.
@@ -182,213 +124,41 @@ func (m *Monitor) evict(rule *rules.Rule, i, trigger int) {
 	m.settle(i)
 }
 
-// cutter makes one cut. All its numbers are those from before that.
-type cutter struct {
-	*Monitor
-	steps, facts int // those below these are old
-
-	parents [][]int32 // for each step, those that it directly follows
-	owners  owners
-	changes []shareSet // for each step, the shares that can tell it from its source's previous one
-	// pinning has the shares whose open triggers are ports, unpinned those whose may not be, and crowded those that are short of room.
-	pinning, unpinned, crowded shareSet
-	// lavish has those with a rule that keepsWhole, and frugal those that have no room for that.
-	lavish, frugal shareSet
-
-	stays bitset.Set // the sources that are not retired
-	ports bitset.Set // of steps
-	// futures has one for each old step, in forest. Its row is a set of its ports, which takes portWords, and then one of its facts.
-	futures          []future
-	forest           bitset.Forest
-	lastRow          bitset.Set
-	portWords, width int
-
-	zones  []zone
-	zoneOf []int32   // by fact
-	covers [][]cover // for each old step
-
-	kept     []bitset.Set // by term
-	standIns map[member]search.StandIn
-	losses   map[lossKey]loss
-	doubted  []doubts
-	markers  *blocking        // the last that markersOf gave
-	numbers  map[string]int32 // see numberOf
+// cutOff marks the monitor because a rule needs what a cut has taken, and returns the message.
+func (m *Monitor) cutOff(rule *rules.Rule) string {
+	message := "rule " + clip(rule.Name) + " needs old history of the key that the monitor no longer has"
+	m.markFor(rule, verdict.Limit, message)
+	return message
 }
 
-// future is the ports at or after a step, and the old facts after it.
-type future struct{ ports, facts bitset.Tree }
-
-type zone struct {
-	ports bitset.Tree
-	// witness is a fact that is kept. It is in an event's past just if the zone is.
-	witness int
+func (m *Monitor) giveCutOff(rule *rules.Rule) {
+	m.out.say(m.cutOff(rule))
+	m.give(rule, m.current.id, verdict.Inconclusive, verdict.Limit)
 }
 
-func (c *cutter) findParents() {
-	h := &c.history
-	c.parents = make([][]int32, len(h.steps))
-	var last bitset.Set
-	var latest []int32
-	for i := 1; i < len(h.steps) && !c.work.Stopped(); i++ {
-		l := h.LinksOf(int32(i))
-		if c.parents[i] = l.Steps; l.Spelled != nil {
-			if !slices.Equal(l.Spelled.Trimmed(), last) {
-				last, latest = l.Spelled.Trimmed(), c.latestOldSteps(l.Spelled)
-			}
-			c.parents[i] = latest
-		}
+// weighUncertainty works out that of the current event, whose links are known.
+func (m *Monitor) weighUncertainty() {
+	c, h := &m.current, &m.history
+	if c.newUncertainty = false; !m.old.AnyUncertainty() {
+		return
 	}
+	named := append(c.edges, place{c.at.source, c.at.seq - 1}) //nolint:gocritic // the edges stay as they are
+	c.named = c.named[:0]
+	for _, at := range named {
+		c.named = append(c.named, h.stepAt(at))
+	}
+	c.newUncertainty = m.old.Weigh(c.named, func(i int) event.ID { return h.id(named[i]) }, m.cut.number)
 }
 
-// latestOldSteps returns the steps of those old facts of a past that no other follows.
-func (c *cutter) latestOldSteps(past bitset.Set) (steps []int32) {
-	left := slices.Clone(past)
-	for f := range past.Members() {
-		if f >= c.facts || !left.Has(f) {
-			continue
+// noteCutOff is due for each role that the current event may match, once that is judged. It sees to it that no match
+// of a never rule, no unlinked event and no answer goes unseen without a word.
+func (m *Monitor) noteCutOff(role *rules.Role) {
+	switch rule := role.Rule; {
+	case role.Use == rules.AsAwaited, isCounted(role):
+		if m.old.MayHideAnswers(rule) {
+			m.doubtTrigger(rule, none)
 		}
-		steps = append(steps, c.history.StepOf(f))
-		for band := 0; band*bitset.BandSize < f; band++ {
-			var before bitset.Row
-			c.history.PastOf(&before, f, band)
-			left[band*bitset.BandBlocks:].Remove(before[:])
-			c.work.Visit(bitset.BandBlocks)
-		}
+	case !m.isMarkedFor(rule) && m.old.MayHideMatch(role):
+		m.cutOff(rule)
 	}
-	return steps
-}
-
-// futureOf returns the row of a fact, which is valid until the next call. In such a row, a fact's bit is its column.
-func (c *cutter) futureOf(f int) bitset.Set {
-	after := c.futures[c.history.StepOf(f)]
-	c.lastRow = c.lastRow.Emptied(c.width)
-	c.forest.Spell(c.lastRow, after.ports)
-	c.forest.Spell(c.factsIn(c.lastRow), after.facts)
-	return c.lastRow
-}
-
-func (c *cutter) factsIn(row bitset.Set) bitset.Set { return row[c.portWords:] }
-
-func (c *cutter) findFutures() {
-	port := c.ports.Count()
-	c.portWords = bitset.BlocksFor(port)
-	c.width = c.portWords + bitset.BlocksFor(c.facts)
-	c.futures, c.forest = make([]future, c.steps), bitset.NewForest(max(port, c.facts))
-	children := make([][]int32, c.steps)
-	var ports, facts []bitset.Tree
-	var members []int
-	for i := c.steps - 1; i > 0 && !c.work.Stopped(); i-- {
-		ports, facts, members = ports[:0], facts[:0], members[:0]
-		for _, child := range children[i] {
-			ports, facts = append(ports, c.futures[child].ports), append(facts, c.futures[child].facts)
-			if f := c.history.FactAt(child); f != none {
-				members = append(members, f)
-			}
-			c.noteRow()
-		}
-		c.futures[i].facts, children[i] = c.forest.Union(facts, members), nil
-		if members = members[:0]; c.ports.Has(i) {
-			port--
-			members = append(members, port)
-		}
-		c.futures[i].ports = c.forest.Union(ports, members)
-		for _, p := range c.parents[i] {
-			children[p] = append(children[p], int32(i))
-		}
-	}
-}
-
-// noteRow accounts for a pass over one row.
-func (c *cutter) noteRow() { c.work.Visit(1 + c.width/4) }
-
-func (c *cutter) findZones() {
-	c.zoneOf, c.numbers = make([]int32, c.facts), map[string]int32{}
-	byPorts := map[bitset.Tree]int32{}
-	for f := range c.facts {
-		ports := c.futures[c.history.StepOf(f)].ports
-		if _, ok := byPorts[ports]; !ok {
-			byPorts[ports], c.zones = int32(len(c.zones)), append(c.zones, zone{ports, f})
-		}
-		c.zoneOf[f] = byPorts[ports]
-	}
-}
-
-// numberOf numbers texts from 0, so that equal ones have the same number.
-func (c *cutter) numberOf(text []byte) int32 {
-	n, ok := c.numbers[string(text)]
-	if !ok {
-		n = int32(len(c.numbers))
-		c.numbers[string(text)] = n
-	}
-	return n
-}
-
-// cover is a zone, wholeCut or lostPast. Whoever sees all of a step's covers for a share has that share's part of its past.
-type cover struct {
-	zone   int32
-	shares shareSet
-}
-
-func (c *cutter) findCovers() {
-	h := &c.history
-	c.covers = make([][]cover, c.steps)
-	for i := 1; i < c.steps; i++ {
-		others := c.allShares()
-		if f := h.FactAt(int32(i)); f != none {
-			own := c.owners.of(f)
-			c.covers[i], others = c.withCover(nil, cover{c.zoneOf[f], own}), others&^own
-		}
-		for _, p := range c.parents[i] {
-			for _, z := range c.covers[p] {
-				c.covers[i] = c.withCover(c.covers[i], cover{z.zone, z.shares & others})
-			}
-		}
-		for _, b := range h.hazeOf(int32(i)) {
-			c.covers[i] = c.withCover(c.covers[i], cover{c.zoneOfCover(b.cover), b.shares & others})
-		}
-	}
-}
-
-func (c *cutter) zoneOfCover(f int32) int32 {
-	if f <= wholeCut {
-		return f
-	}
-	return c.zoneOf[f]
-}
-
-// implies reports whether whoever sees one zone sees another.
-func (c *cutter) implies(a, b int32) bool {
-	if min(a, b) <= wholeCut {
-		return a <= b
-	}
-	return a == b || c.forest.Within(c.zones[a].ports, c.zones[b].ports)
-}
-
-// withCover adds one to a list. For each share, it leaves out the zones that another implies.
-func (c *cutter) withCover(covers []cover, added cover) []cover {
-	for _, z := range covers {
-		if z.shares&added.shares != 0 && c.implies(z.zone, added.zone) {
-			added.shares &^= z.shares
-		}
-	}
-	if added.shares == 0 {
-		return covers
-	}
-	var atLeast [maxBlurs]shareSet // those that have one cover left, two, and so on
-	for i := range covers {
-		z := &covers[i]
-		if z.shares&added.shares != 0 && c.implies(added.zone, z.zone) {
-			z.shares &^= added.shares
-		}
-		for k, carry := 0, z.shares; k < maxBlurs; k++ {
-			atLeast[k], carry = atLeast[k]|carry, atLeast[k]&carry
-		}
-	}
-	full := added.shares & atLeast[maxBlurs-1]
-	if i := slices.IndexFunc(covers, func(z cover) bool { return z.zone == added.zone }); i >= 0 {
-		covers[i].shares |= added.shares &^ full
-	} else {
-		covers = append(covers, cover{added.zone, added.shares &^ full})
-	}
-	return c.withCover(slices.DeleteFunc(covers, func(z cover) bool { return z.shares == 0 }), cover{wholeCut, full})
 }

@@ -155,7 +155,7 @@ func TestNoCutChangesAnAwaitedTotal(t *testing.T) {
 }
 
 // In this case a trigger names an old fact that follows a match which a full monitor did not record.
-func TestAHazeMayHideUnrecordedEvents(t *testing.T) {
+func TestAnUncertainPastMayHideUnrecordedEvents(t *testing.T) {
 	flipNoVerdict(t, 20426, 1, 1, (*generator).waitingRule)
 }
 

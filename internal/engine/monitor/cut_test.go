@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/known"
@@ -362,12 +361,9 @@ func TestTheTablesOfACutAreLinearInItsOpenTriggers(t *testing.T) {
 				m.Fold(&e, 0, timeout)
 				last = e.ID
 			}
-			c := cutter{Monitor: m, steps: len(m.history.steps), facts: len(m.history.facts)}
-			c.findParents()
-			c.pinTriggers()
-			c.findFutures()
-			leaves, forks := c.forest.Size()
-			return len(c.futures) + forks + bitset.BandBlocks*leaves
+			m.ageSources()
+			plan := m.old.Plan(m.requestCut(len(m.history.steps)), cutView{m})
+			return plan.Words()
 		}
 		if few, many := words(1000), words(8000); many > 12*few {
 			t.Errorf("%+v: they have %d words, and %d for eight times the triggers", shape, few, many)

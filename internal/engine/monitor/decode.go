@@ -99,11 +99,12 @@ func (m *Monitor) decodeReady(r *codec.Reader, tag byte) {
 	if tag&noDigest == 0 {
 		m.remember(at, m.format.readDigest(r))
 	}
-	if tag&stepBits != 0 || m.nextHaze != nil {
+	if tag&stepBits != 0 || m.nextUncertainty != nil {
 		m.decodeStep(r, at.source, tag&stepBits)
 	}
-	if m.nextHaze != nil {
-		h.steps[len(h.steps)-1].haze, m.nextHaze = h.addHaze(*m.nextHaze), nil
+	if m.nextUncertainty != nil {
+		m.old.SetUncertainty(int32(len(h.steps)-1), *m.nextUncertainty)
+		m.nextUncertainty = nil
 	}
 }
 
@@ -309,12 +310,12 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeAgain(r)
 	case tagCut:
 		m.decodeCut(r)
-	case tagHaze:
-		m.nextHaze = new(m.readHaze(r))
+	case tagUncertainty:
+		m.nextUncertainty = new(m.old.ReadUncertainty(r))
 	case tagRevive:
 		m.decodeRevive(r)
 	case tagDoubted:
-		m.decodeDoubted(r)
+		m.old.ReadDoubted(r)
 	case tagLapse:
 		m.decodeLapse(r)
 	case tagLapses:

@@ -109,7 +109,7 @@ func (m *Monitor) answerPassing(rule *rules.Rule) bool {
 	if rule.AnyOrder {
 		anchor = none
 	}
-	c, at := &m.derived.spare, periodOf(m.answeredAt())
+	c, at := &m.derived.scratch, periodOf(m.answeredAt())
 	x := m.openTriggers(c, rule, len(m.history.facts), anchor)
 	if m.worthJoining() {
 		m.search.Join(c, s.Plan().Levels[0].Checks, rule.When, rules.Trigger, 1)

@@ -28,7 +28,7 @@ func (x factsOf) Truth(term *rules.Term, f int, l search.Layer) rules.Truth {
 
 // TruthIsAlike is false after a cut or an adoption, since each leaves different facts for each term.
 func (x factsOf) TruthIsAlike(term *rules.Term) bool {
-	return x.m.cut.facts == 0 && x.m.flags&adopted == 0 && (!term.NeedsSure || !x.m.rules.AnyUnnamed())
+	return x.m.old.Facts() == 0 && x.m.flags&adopted == 0 && (!term.NeedsSure || !x.m.rules.AnyUnnamed())
 }
 
 func (x factsOf) Values(term *rules.Term, f int) (slots []int, values []rules.Value) {
@@ -39,10 +39,7 @@ func (x factsOf) Values(term *rules.Term, f int) (slots []int, values []rules.Va
 }
 
 func (x factsOf) StandIn(term *rules.Term, f int) search.StandIn {
-	if !x.m.isOld(f) {
-		return search.StandIn{}
-	}
-	return x.m.cut.standIns[member{f, term.Index}]
+	return x.m.old.StandIn(term, f)
 }
 
 func (x factsOf) Service(f int) string                 { return x.m.serviceOf(f) }
@@ -78,12 +75,11 @@ type derived struct {
 	subjects []*subjectNotes
 	indexed  int // how many instances the trigger indexes cover
 	values   []rules.Value
-	owners   owners
 
 	// The rest is scratch memory.
-	spare, triggers search.Cursor
-	answers         []int // instances
-	todo            []int32
+	scratch, triggers search.Cursor
+	answers           []int // instances
+	todo              []int32
 }
 
 // subjectNotes is the part of that for one rule, or for its Given.
@@ -91,19 +87,18 @@ type subjectNotes struct {
 	epoch     uint64
 	triggers  triggerIndex
 	stamps    stamps
-	clarity   clarity
 	outsiders order.Selection
 }
 
 func (d *derived) reset() {
 	d.forgetNotes()
-	d.values, d.owners = d.values[:0], owners{}
+	d.values = d.values[:0]
 }
 
 func (d *derived) forgetNotes() { d.epoch, d.indexed = d.epoch+1, 0 }
 
 func (m *Monitor) notesOn(rule *rules.Rule) *subjectNotes {
-	d, subject := &m.derived, m.subjectOf(rule)
+	d, subject := &m.derived, m.rules.Subject(rule)
 	for len(d.subjects) <= subject {
 		d.subjects = append(d.subjects, nil)
 	}
@@ -112,7 +107,7 @@ func (m *Monitor) notesOn(rule *rules.Rule) *subjectNotes {
 	}
 	n := d.subjects[subject]
 	if n.epoch != d.epoch {
-		n.epoch, n.stamps, n.clarity = d.epoch, stamps{}, clarity{}
+		n.epoch, n.stamps = d.epoch, stamps{}
 		n.triggers.reset()
 		n.outsiders.Reset()
 	}

@@ -113,7 +113,7 @@ func (m *Monitor) blameArrow(trigger int, cause verdict.Cause, first, second *ru
 
 // newestBefore fills facts with the events of a term in an anchor's past.
 func (m *Monitor) newestBefore(facts []int, term *rules.Term, anchor int) []int {
-	c := &m.derived.spare
+	c := &m.derived.scratch
 	c.Open(&m.history.Graph, m.search.Possible(term), anchor, anchor, nil)
 	for f := c.Next(); f != none && len(facts) < cap(facts); f = c.Next() {
 		facts = append(facts, f)

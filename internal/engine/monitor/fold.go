@@ -41,9 +41,9 @@ type arrival struct {
 
 	// Once it is ready:
 	unsure, unstarted bool
-	givenCutOff       bool // a cut has made the Given in hand unknown
-	haze              haze
-	newHaze           bool       // it is not that of its source's previous event
+	givenCutOff       bool       // a cut has made the Given in hand unknown
+	newUncertainty    bool       // its uncertainty is not that of its source's previous event
+	named             []int32    // scratch memory for that
 	steps             []int32    // the steps that give its past, with its source's previous one
 	spelled           bitset.Set // that past, if it is stored in their place
 	values            []rules.Value
@@ -54,7 +54,7 @@ type arrival struct {
 	// A trigger is judged warily, and then perhaps again as if it were sure. See judgeTrigger.
 	undecided, trusted bool
 
-	past    bitset.Set  // scratch memory for isStray
+	past    bitset.Set  // scratch memory for isNeighbour
 	read    bitset.Set  // for findRead
 	encoded []byte      // for writeWait
 	results []byte      // for that and writeReady
@@ -247,7 +247,7 @@ func (m *Monitor) admit() {
 	m.weighStart()
 	own := h.stepAt(place{c.at.source, c.at.seq - 1})
 	blind := !m.gatherPast(own)
-	m.weighHaze(own)
+	m.weighUncertainty()
 	m.work.Visit(len(c.edges) * effort.Record)
 	isFact := !blind && settler{m}.raise()
 	if c.typ != nil && !blind {
@@ -258,7 +258,7 @@ func (m *Monitor) admit() {
 		}
 		isFact = m.worthKeeping(own, isFact)
 	}
-	if isFact || len(c.steps) > 0 || c.newHaze {
+	if isFact || len(c.steps) > 0 || c.newUncertainty {
 		blind = blind || h.full() || !m.fits(c.size()+c.linksSize()) || m.instances.count >= h.room*maxOpen && m.opensInstances()
 	}
 
@@ -305,7 +305,7 @@ func (m *Monitor) admitBlind(own int32) {
 	const message = "the key has more history than a monitor can hold"
 	m.mark(verdict.Limit, message)
 	m.endInstances(verdict.Limit, message)
-	m.current.steps, m.current.haze, m.current.newHaze = m.current.steps[:0], nil, false
+	m.current.steps, m.current.newUncertainty = m.current.steps[:0], false
 	if m.history.steps[own].tag == blindStep {
 		m.writeReady(0)
 	} else {
@@ -339,7 +339,7 @@ func (m *Monitor) worthKeeping(own int32, needed bool) bool {
 		}
 	}
 	enough := m.rules.Copies(c.typ)
-	if needed || enough == 0 || len(c.steps) > 0 || c.newHaze || m.rules.Settle > 0 { // in a file, any of them may be the one beside a trigger
+	if needed || enough == 0 || len(c.steps) > 0 || c.newUncertainty || m.rules.Settle > 0 { // in a file, any of them may be the one beside a trigger
 		return true
 	}
 	// It adds nothing to a run that already has enough facts just like it.
@@ -350,7 +350,7 @@ func (m *Monitor) worthKeeping(own int32, needed bool) bool {
 			return true
 		case copies == enough:
 			return false
-		case s.tag&edgeBits != 0 || s.haze != m.history.steps[s.previous].haze:
+		case s.tag&edgeBits != 0 || !m.old.SameUncertainty(own, s.previous):
 			return true
 		}
 		own = s.previous

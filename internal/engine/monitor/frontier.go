@@ -24,7 +24,7 @@ func (m *Monitor) Frontier() (events []event.ID) {
 		if s.ready == 0 || strings.HasPrefix(s.name, forebears) {
 			continue
 		}
-		needed := len(h.sources) <= fewSources || s.unsureFrom != 0 || h.steps[s.last].haze != 0 || h.blind
+		needed := len(h.sources) <= fewSources || s.unsureFrom != 0 || len(m.old.UncertaintyOf(s.last)) > 0 || h.blind
 		if !hasStart && !m.isUnstarted(place{h.find(s.name), s.ready}) {
 			hasStart, needed = true, true
 		}

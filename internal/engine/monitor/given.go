@@ -13,7 +13,7 @@ func (m *Monitor) weighGiven(trigger *rules.Role) rules.Truth {
 	}
 	m.allowSearch(given)
 	found := m.search.Before(trigger.Term, given)
-	c.givenCutOff = !m.work.Exhausted() && m.cutSpoilsSearch(trigger, given, found)
+	c.givenCutOff = !m.work.Exhausted() && m.old.SpoilsSearch(trigger, given, found)
 	if m.work.Exhausted() || c.givenCutOff || m.isUnsureFor(given) && given.MorePastMaySpoil() || found == rules.False && m.mayLackPast(given) {
 		return rules.Unknown
 	}

@@ -13,7 +13,7 @@ import (
 // allowance is what closed waiters may hold, or notices of drops.
 type allowance struct {
 	events, bytes, pieceBytes int
-	// sources bounds those that they name, and begun those among them with ready events, each of which costs a cut a port.
+	// sources bounds those that they name, and begun those among them with ready events, each of which costs a cut a border.
 	sources, begun int
 	named          bitset.Set
 }
@@ -67,7 +67,7 @@ func (m *Monitor) giveUpBeyond(a allowance) bool {
 		return false
 	}
 	m.compact()
-	m.dropSparePieces()
+	m.dropNeedlessPieces()
 	m.findNames()
 	return true
 }

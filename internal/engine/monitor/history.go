@@ -31,8 +31,6 @@ type history struct {
 	facts   []fact
 	recent  []digest // in order of arrival
 	filed   uint64   // how many events had arrived when the last one did whose digest is in a piece
-	hazes   []haze
-	hazy    shareSet // the shares of those
 	blind   bool     // some step is
 	unsure  bool     // some event is
 	room    int      // multiplies the limits
@@ -82,8 +80,7 @@ type step struct {
 	tag      byte
 	// detached says that it is old, and is not among its source's steps. Nothing can name it.
 	detached bool
-	haze     int32 // its place in history.hazes, counting from 1, or 0
-	body     span  // the record's edges and fact
+	body     span // the record's edges and fact
 }
 
 type fact struct {
@@ -107,7 +104,7 @@ func (h *history) reset(work *effort.Meter) {
 	h.sources, h.facts, h.recent, h.area = h.sources[:0], h.facts[:0], h.recent[:0], 0
 	h.apartNames, h.named, h.filed = h.apartNames[:0], 0, 0
 	h.stepsOf, h.listed, h.blind, h.unsure = h.stepsOf[:0], 1, false, false
-	h.hazes, h.hazy, h.lapses = h.hazes[:0], 0, nil
+	h.lapses = nil
 	h.steps = append(h.steps[:0], step{})
 	h.previous, h.byName, h.scans, h.byProcess, h.grouped = none, nil, 0, nil, 0
 }

@@ -64,12 +64,12 @@ func (m *Monitor) outsidersOf(rule *rules.Rule) *order.Selection {
 	return s
 }
 
-// noteOutsiders flags the rules that have an old one. The cut may drop it for lack of the very edge that is in doubt.
-func (c *cutter) noteOutsiders() {
-	for _, rule := range c.rules.Rules {
+// noteOutsiders flags the rules that have one among the first facts. The cut may drop it for lack of the very edge that is in doubt.
+func (m *Monitor) noteOutsiders(old int) {
+	for _, rule := range m.rules.Rules {
 		for _, subject := range [...]*rules.Rule{rule, rule.Given} {
-			if subject != nil && c.flagsOf(rule)&outsiders == 0 && c.hasOutsider(subject) && c.outsidersOf(subject).Facts().NextFrom(0) < c.facts {
-				c.commit(c.appendRuleFlags(rule.Index, outsiders))
+			if subject != nil && m.flagsOf(rule)&outsiders == 0 && m.hasOutsider(subject) && m.outsidersOf(subject).Facts().NextFrom(0) < old {
+				m.commit(m.appendRuleFlags(rule.Index, outsiders))
 			}
 		}
 	}

@@ -24,8 +24,8 @@ func (m *Monitor) PieceCache() *piece.Cache { return m.pieces.Cache() }
 // They must be stored no later than the state.
 func (m *Monitor) NewPieces() (first int, made [][]byte) { return m.pieces.TakeNew() }
 
-// ForgetSparePieces takes those out of the cache that a cut has made needless. NewPieces then gives them as empty, if it has yet to give them.
-func (m *Monitor) ForgetSparePieces() { m.pieces.ForgetNeedless() }
+// ForgetNeedlessPieces takes those out of the cache that a cut has made needless. NewPieces then gives them as empty, if it has yet to give them.
+func (m *Monitor) ForgetNeedlessPieces() { m.pieces.ForgetNeedless() }
 
 // MayNeedPiece is false for a piece that a cut has made needless.
 func (m *Monitor) MayNeedPiece(number int) bool { return m.pieces.MayNeed(number) }

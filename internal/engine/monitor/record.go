@@ -153,7 +153,7 @@ const (
 	wasMarked    // has had a "*" verdict, which has expired
 	adopted      // has had other rules
 	late         // of a rule: it may need events from before its adoption that were not kept
-	wasBlind     // a cut has made its blind steps hazy
+	wasBlind     // a cut has made its blind steps uncertain
 	thinned      // of a rule with "unlinked": a cut has had no room for all its facts
 	outsiders    // of a rule: a cut has taken in one of its outsiders
 	tried        // of a rule: it marks the key in place of its verdict with no trigger, which its name may have given
@@ -229,8 +229,8 @@ func (m *Monitor) writeReady(kind byte) {
 	if kind != blindStep && len(c.steps) > 0 {
 		tag |= tagOfLinks(l, len(h.steps)-1)
 	}
-	if c.newHaze || tag != 0 && len(c.haze) > 0 {
-		m.log = c.haze.append(m.begin(tagHaze))
+	if c.newUncertainty || tag != 0 && kind != blindStep && len(m.old.Judged()) > 0 {
+		m.log = m.old.Judged().Append(m.begin(tagUncertainty))
 	}
 	if c.waited {
 		tag |= noDigest

@@ -1,11 +1,9 @@
 package monitor
 
 import (
-	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
@@ -14,71 +12,14 @@ import (
 // The live rules of one set are a share of their entity, and so are its shadow rules. Each share has the room on a key
 // that it would have alone. See journal/rule-sets.md.
 
-const (
-	// A key's memory grows with the square of its facts. So if more shares than these fill their room on one key, those that ask the most get less.
-	fullLiveShares, fullShadowShares = 2, 1
-	// sharedRoom multiplies the limits of a key that has several shares.
-	sharedRoom = 4
-)
+// sharedRoom multiplies the limits of a key that has several shares.
+const sharedRoom = 4
 
 func roomOf(r *rules.Entity) int {
 	if len(r.Shares) > 1 {
 		return sharedRoom
 	}
 	return 1
-}
-
-// claim is the old facts that a part of a share would keep, the newest first. It gets the first granted.
-type claim struct {
-	share, granted int
-	facts          []int
-}
-
-func grantedTo(claims []*claim) int {
-	var all bitset.Set
-	for _, c := range claims {
-		for _, f := range c.facts[:c.granted] {
-			all.Add(f)
-		}
-	}
-	return all.Count()
-}
-
-// ration grants each share so many different facts at most.
-func (m *Monitor) ration(claims []claim, each int) {
-	byShare := make([][]*claim, len(m.rules.Shares))
-	for i, c := range claims {
-		byShare[c.share] = append(byShare[c.share], &claims[i])
-	}
-	var live, shadow [][]*claim
-	for i, share := range m.rules.Shares {
-		if share.Shadow {
-			shadow = append(shadow, byShare[i])
-		} else {
-			live = append(live, byShare[i])
-		}
-	}
-	rationAmong(live, each, fullLiveShares*each)
-	rationAmong(shadow, each, fullShadowShares*each)
-}
-
-func rationAmong(shares [][]*claim, each, all int) {
-	shrink(slices.Concat(shares...), each, all, func(room int) {
-		for _, claims := range shares {
-			shrink(claims, room, room, func(most int) {
-				for _, c := range claims {
-					c.granted = min(most, len(c.facts))
-				}
-			})
-		}
-	})
-}
-
-// shrink calls grant with ever less, until the claims fit a room.
-func shrink(claims []*claim, most, room int, grant func(most int)) {
-	for grant(most); grantedTo(claims) > room; grant(most) {
-		most = most * 3 / 4
-	}
 }
 
 // flagsOf returns those that hold for a rule: the monitor's, and its own.

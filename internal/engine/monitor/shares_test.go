@@ -156,7 +156,7 @@ func TestARuleThatLosesAnswersSpoilsNoOthersTimeout(t *testing.T) {
 }
 
 // Only the shadow rule has a fact in the old event's past.
-func TestAShadowRuleMakesNoEventHazy(t *testing.T) {
+func TestAShadowRuleMakesNoEventUncertain(t *testing.T) {
 	history := script("first:1 a")
 	for n := range 100 {
 		e := newEvent(fmt.Sprint("s", n), 1, "b", "")
@@ -230,7 +230,7 @@ func TestWhatOnlyOthersCanTellApartCostsARuleNothing(t *testing.T) {
 }
 
 // The sources are retired under one order of the shares, and named under another.
-func TestAHazeOutlastsAChangeOfTheShares(t *testing.T) {
+func TestAnUncertainPastOutlastsAChangeOfTheShares(t *testing.T) {
 	ours, theirs := ruleSet("ours", "when: t; require: b"), ruleSet("a", "when: u; require: a")
 	for _, before := range []string{"", "; x:1 other old:1"} {
 		m := load(t, compileSets(t, theirs, ours), nil)
@@ -247,7 +247,7 @@ func TestAHazeOutlastsAChangeOfTheShares(t *testing.T) {
 	}
 }
 
-// Each open trigger of the others is a port, and splits the zones of our totals.
+// Each open trigger of the others is a border, and splits the cohorts of our totals.
 func TestTheOpenTriggersOfOthersTakeNoRoomFromATotal(t *testing.T) {
 	var history []event.Event
 	for n := range 200 {

@@ -35,17 +35,6 @@ func hasRecordID(source string) bool {
 	return topic != ""
 }
 
-// keepPartitions spares the latest such source of each partition, since twinOf learns the partitions from the sources that are not retired.
-func (c *cutter) keepPartitions() {
-	kept := map[string]bool{}
-	for i, s := range slices.Backward(c.history.sources) {
-		if process := processOf(s.name); !kept[process] && len(kept) < c.sizes.Idle && hasRecordID(s.name) {
-			kept[process] = true
-			c.stays.Add(i)
-		}
-	}
-}
-
 func (m *Monitor) locate(id event.ID) (at place, retired retiree) {
 	if at = (place{m.history.find(id.Source), id.Seq}); at.source == none && m.cut.retired {
 		retired = m.readRow(m.rowOf(sourceRows, id.Source))

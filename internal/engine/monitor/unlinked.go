@@ -41,7 +41,7 @@ func (m *Monitor) seekLinkable(rule *rules.Rule, i, newest int) {
 	switch found, tried := m.search.Linkable(rule, trigger, newest); {
 	case tried && m.work.Exhausted():
 		m.giveUp(rule, i)
-	case found && m.cutSpoilsLinkable(rule):
+	case found && m.old.SpoilsLinkable(rule):
 		m.out.say(m.cutOff(rule))
 		m.end(rule, i, verdict.Inconclusive, verdict.Limit)
 	case found:
@@ -50,7 +50,7 @@ func (m *Monitor) seekLinkable(rule *rules.Rule, i, newest int) {
 			m.out.say(ButForLinks)
 			m.blameMissingLink()
 		}, i)
-	case !m.isDoubted(rule, trigger) && m.cutHidesLinkable(rule, newest):
+	case !m.old.Doubts(rule, trigger) && m.old.HidesLinkable(rule, newest):
 		m.doubtTrigger(rule, trigger)
 	}
 }

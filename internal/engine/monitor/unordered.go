@@ -33,7 +33,7 @@ func (m *Monitor) track(role *rules.Role) {
 func (m *Monitor) trackTrigger(role *rules.Role) {
 	rule, current := role.Rule, len(m.history.facts)
 	if rule.Kind == rules.Assert {
-		if f := m.search.NewestBeside(m.search.Sure(rule.Assertion.Totalled)); f != none && m.mayBeLinked(rule, f, current) {
+		if f := m.search.NewestBeside(m.search.Sure(rule.Assertion.Totalled)); f != none && m.old.MayBeLinked(rule, f, current) {
 			m.cutOff(rule)
 		} else if f != none {
 			m.sayEvent(f)
@@ -72,7 +72,7 @@ func (m *Monitor) endTracking(rule *rules.Rule, found bool) {
 	switch s := &m.search; {
 	case s.Exhausted(): // a "not" term may have been left unchecked
 		m.overran(rule)
-	case found && m.cutSpoilsMatchBeside(rule):
+	case found && m.old.SpoilsMatchBeside(rule):
 		m.cutOff(rule)
 	case found:
 		m.sayMatch(rule)
@@ -82,7 +82,7 @@ func (m *Monitor) endTracking(rule *rules.Rule, found bool) {
 
 // trackTotalled looks for a trigger that is concurrent with the current event, whose type the rule totals.
 func (m *Monitor) trackTotalled(rule *rules.Rule) {
-	if t := m.search.NewestBeside(m.search.Sure(rule.When)); t != none && m.mayBeLinked(rule, t, len(m.history.facts)) {
+	if t := m.search.NewestBeside(m.search.Sure(rule.When)); t != none && m.old.MayBeLinked(rule, t, len(m.history.facts)) {
 		m.cutOff(rule)
 	} else if t != none {
 		m.sayEvent(len(m.history.facts))

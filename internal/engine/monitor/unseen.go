@@ -83,7 +83,7 @@ func (m *Monitor) endUnseenInstances() {
 
 // endAnswerable ends a rule's open instances in the current event's past.
 func (m *Monitor) endAnswerable(rule *rules.Rule) {
-	c, current := &m.derived.spare, len(m.history.facts)
+	c, current := &m.derived.scratch, len(m.history.facts)
 	x := m.openTriggers(c, rule, current, current)
 	for _, i := m.nextOpen(c, x, allTime); i != none; _, i = m.nextOpen(c, x, allTime) {
 		m.out.say(CameLate)

@@ -158,3 +158,11 @@ func (e *Entity) describeRule(name string) string {
 	say(e.Withdrawn(r), "withdrawn")
 	return text
 }
+
+// Subject numbers the rules and their Givens, each of which has its own terms. A rule's number is twice its Index, and its Given has the next.
+func (e *Entity) Subject(rule *Rule) int {
+	if e.Rules[rule.Index].Given == rule {
+		return 2*rule.Index + 1
+	}
+	return 2 * rule.Index
+}

@@ -59,8 +59,8 @@ func (s *Search) NewestBeside(among *order.Selection) int {
 	if among.Empty() {
 		return none
 	}
-	s.spare.OpenBeside(s.g, among)
-	return s.spare.Next()
+	s.scratch.OpenBeside(s.g, among)
+	return s.scratch.Next()
 }
 
 // matchBeside looks for a sure match beside the trigger, which is concurrent with the event of level unlinked.

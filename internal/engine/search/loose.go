@@ -37,7 +37,7 @@ func (s *Search) looseInto(i int) *looseEnds {
 
 // addConcurrent adds the members below a fact that are not in its past, and reports whether there are any.
 func (s *Search) addConcurrent(into *bitset.Set, among *order.Selection, f int) bool {
-	c := &s.spare
+	c := &s.scratch
 	c.Open(s.g, among, f, none, nil)
 	c.NotBefore(f)
 	newest := c.Next()

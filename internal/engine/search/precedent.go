@@ -76,7 +76,7 @@ func (s *Search) ruledOut() (below, above int) {
 	return below, above
 }
 
-// firstFactSince returns the oldest fact of the event being judged's past that the strict past of a step lacks.
+// firstFactSince returns the oldest fact of the judged event's past that the strict past of a step lacks.
 func (s *Search) firstFactSince(step int32) int {
 	for band := 0; band*bitset.BandSize < s.g.Facts(); band++ {
 		var fresh bitset.Row

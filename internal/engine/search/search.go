@@ -61,11 +61,11 @@ type Search struct {
 	// oldestTotalled bounds the facts in the totals of a Scoped rule.
 	oldestTotalled int
 
-	spare, triggers  Cursor
-	skipped          bitset.Set // by triggers
-	inSight          bitset.Set // for totalOfPast
-	hidden, doubtful bitset.Set // for narrowTo
-	rulings          []ruling
+	scratch, triggers Cursor
+	skipped           bitset.Set // by triggers
+	inSight           bitset.Set // for totalOfPast
+	hidden, doubtful  bitset.Set // for narrowTo
+	rulings           []ruling
 
 	// What was derived from the facts since the state was loaded:
 	epoch      uint64
@@ -195,13 +195,13 @@ func (s *Search) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 		if i == 0 {
 			continue
 		}
-		s.openDomain(&s.spare, i, s.g.Facts())
-		l.witness = s.spare.Next()
+		s.openDomain(&s.scratch, i, s.g.Facts())
+		l.witness = s.scratch.Next()
 		if l.witness == none {
 			return false
 		}
 		for range step.Twins {
-			if !s.beside && s.spare.Next() == none {
+			if !s.beside && s.scratch.Next() == none {
 				return false
 			}
 		}
@@ -259,12 +259,12 @@ func (s *Search) barren(i int, joined bool) bool {
 	if l.witness == none || l.witness < s.picks[0].fact && !l.dropped.Has(l.witness) && (l.joined || !joined) {
 		return l.witness == none
 	}
-	s.openDomain(&s.spare, i, min(l.witness+1, s.picks[0].fact))
+	s.openDomain(&s.scratch, i, min(l.witness+1, s.picks[0].fact))
 	l.joined = l.joined || joined
 	if l.joined {
-		s.Join(&s.spare, step.Checks, step.Term, i, s.fixed|1<<i)
+		s.Join(&s.scratch, step.Checks, step.Term, i, s.fixed|1<<i)
 	}
-	l.witness = s.spare.Next()
+	l.witness = s.scratch.Next()
 	return l.witness == none
 }
 

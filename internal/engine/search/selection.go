@@ -105,8 +105,8 @@ func (s *Search) update(among *selection, term *rules.Term, l Layer, least rules
 
 // NewestBefore returns the newest member of among in an anchor's past that has no member of not after it there, or -1. not may be nil.
 func (s *Search) NewestBefore(anchor int, among, not *order.Selection) int {
-	s.spare.Open(s.g, among, anchor, anchor, not)
-	return s.spare.Next()
+	s.scratch.Open(s.g, among, anchor, anchor, not)
+	return s.scratch.Next()
 }
 
 // InPast reports whether there is one.

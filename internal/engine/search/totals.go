@@ -55,7 +55,7 @@ func (s *Search) Assert(rule *rules.Rule) rules.Truth {
 // OldestTotalled is a bound on the facts in those totals, if the rule is Scoped.
 func (s *Search) OldestTotalled() int { return s.oldestTotalled }
 
-// totalOfPast returns a total over what its rule sees of the event being judged's past.
+// totalOfPast returns a total over what its rule sees of the judged event's past.
 func (s *Search) totalOfPast(rule *rules.Rule, total *rules.Total) (subtotal rules.Subtotal) {
 	members, shared := s.Possible(total.Term), s.g.Large() && !total.ReadsTrigger
 	if shared && !rule.Scoped() {

@@ -35,7 +35,7 @@ func (x *Expiry) Offer(key string, rec *replica.Record) (taken bool) {
 		return false
 	}
 	if x.shard.InTail(replica.HashKey(key)) || x.isHeld(key, rec) || x.awaitsEvents(key, rec) {
-		x.sweep.spared = true
+		x.sweep.heldBack = true
 		return false
 	}
 	x.offered = append(x.offered, listing{key: strings.Clone(key), header: rec.Header, next: rec.LastVerdict})

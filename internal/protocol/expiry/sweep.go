@@ -30,8 +30,8 @@ type sweep struct {
 	running bool
 	// urgent says that verdicts may be waiting for it.
 	urgent bool
-	// spared says that it has passed an old monitor during a grace, so the next follows when that ends.
-	spared bool
+	// heldBack says that it has passed an old monitor during a grace, so the next follows when that ends.
+	heldBack bool
 
 	cursor string
 	// byIndex is the present sweep, unless that reads all monitors.
@@ -119,8 +119,8 @@ func (x *Expiry) SweepFurther(budget chore.Budget, visit Visit) (done bool) {
 func (x *Expiry) EndSweep(settled bool) {
 	s, now := &x.sweep, x.env.Now
 	s.running, s.urgent, s.at, s.sweptWithdrawals = false, false, x.nextSweep(now), s.withdrawals
-	if s.spared {
-		s.spared, s.at, s.linesSwept = false, min(s.at, x.grace.nextLook(now)), nil
+	if s.heldBack {
+		s.heldBack, s.at, s.linesSwept = false, min(s.at, x.grace.nextLook(now)), nil
 	}
 	record := peerproto.AppendTime(nil, now)
 	if settled {

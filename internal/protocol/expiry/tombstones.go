@@ -30,10 +30,10 @@ const prunedKey = "p"
 type pruning struct {
 	at   time.Duration // when the next walk begins
 	from replica.Fingerprint
-	// spared says that this walk has passed an old tombstone during a grace, so the next follows when that ends.
-	spared  bool
-	planned bool
-	steps   int
+	// heldBack says that this walk has passed an old tombstone during a grace, so the next follows when that ends.
+	heldBack bool
+	planned  bool
+	steps    int
 }
 
 // tombstoneFor returns the tombstone of a monitor that expires now.
@@ -140,7 +140,7 @@ func (x *Expiry) Prune(budget chore.Budget) {
 		if until := max(tombstone.End(retention(tombstone.Entity)), tombstone.KeptUntil); until <= x.ServedThrough() {
 			lapsed = append(lapsed, fingerprint[:]...)
 		} else if until <= x.env.Now {
-			p.spared = true
+			p.heldBack = true
 		}
 	}
 	budget.Spend(chore.Overhead + looked)
@@ -150,8 +150,8 @@ func (x *Expiry) Prune(budget chore.Budget) {
 	p.from = next
 	if next == (replica.Fingerprint{}) {
 		p.at = x.env.Now + x.prunePeriod()
-		if p.spared {
-			p.spared, p.at = false, min(p.at, x.grace.until)
+		if p.heldBack {
+			p.heldBack, p.at = false, min(p.at, x.grace.until)
 		}
 	}
 	x.notePruned()

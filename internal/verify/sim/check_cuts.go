@@ -65,15 +65,15 @@ func (k *key) clearOfCuts(events []event.Event, recent int) []event.Event {
 		}
 		return between >= recent
 	}
-	var hazy []event.ID
+	var uncertain []event.ID
 	for id, n := range all {
 		if slices.ContainsFunc(n.parents, func(parent event.ID) bool { return mayBeOld(parent, id) }) {
-			hazy = append(hazy, id)
+			uncertain = append(uncertain, id)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(events), func(e event.Event) bool {
 		n := all[e.ID]
-		return n == nil || slices.ContainsFunc(hazy, func(id event.ID) bool { return n.past[id] })
+		return n == nil || slices.ContainsFunc(uncertain, func(id event.ID) bool { return n.past[id] })
 	})
 }
 

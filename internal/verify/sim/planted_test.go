@@ -92,18 +92,18 @@ var bugs = []bug{
 		tests: []string{"TestAnEndlessKeyKnowsItsOldEventsOnEveryMachine"},
 	},
 	{
-		name: "cuts-forget-what-intervened", file: "engine/monitor/keeppatterns.go",
+		name: "cuts-forget-what-intervened", file: "engine/cut/keeppatterns.go",
 		old: "t.keepBlockers(kept, s.not, next)", with: "if !PLANTED { t.keepBlockers(kept, s.not, next) }",
 		tests: []string{"TestRandomFaultsWithCuts"},
 	},
 	{
 		name: "a-never-rule-gives-up-after-any-cut", file: "engine/monitor/judge.go",
-		old: "found == rules.True && m.cutSpoilsMatch(rule):", with: "found == rules.True && (PLANTED && m.HasCut() || m.cutSpoilsMatch(rule)):",
+		old: "found == rules.True && m.old.SpoilsMatch(rule):", with: "found == rules.True && (PLANTED && m.HasCut() || m.old.SpoilsMatch(rule)):",
 		tests: []string{"TestRandomFaultsWithCuts"},
 	},
 	{
-		name: "the-inside-of-a-cut-passes-for-known", file: "engine/monitor/haze.go",
-		old: "m.uncovered(b); b.shares == 0 {", with: "m.uncovered(b); PLANTED || b.shares == 0 {",
+		name: "the-inside-of-a-cut-passes-for-known", file: "engine/cut/uncertain.go",
+		old: "p.uncovered(b); b.shares == 0 {", with: "p.uncovered(b); PLANTED || b.shares == 0 {",
 		tests: []string{"TestRandomFaultsWithCuts"},
 	},
 	{

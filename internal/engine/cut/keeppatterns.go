@@ -1,4 +1,4 @@
-package monitor
+package cut
 
 import (
 	"slices"
@@ -47,7 +47,7 @@ func (c *cutter) blockersOf(f int, b *blocking) []blocker {
 	if known {
 		return found
 	}
-	s := &c.search
+	s := c.search
 	b.left = append(b.left[:0], c.factsIn(c.futureOf(f))...)
 	b.left.Retain(b.members)
 	c.noteRow()
@@ -76,18 +76,18 @@ func (c *cutter) blockersOf(f int, b *blocking) []blocker {
 
 // skipFailing removes from what is left above a fact all that an index shows to fail the barrier's checks.
 func (c *cutter) skipFailing(b *blocking, above int) {
-	c.derived.spare.Open(&c.history.Graph, c.search.Possible(b.term), c.facts, none, nil)
-	if c.search.Join(&c.derived.spare, b.barrier.Checks, b.term, rules.Own, search.EveryLevel); !c.derived.spare.Filtered() {
+	c.past.scratch.Open(c.g, c.search.Possible(b.term), c.facts, none, nil)
+	if c.search.Join(&c.past.scratch, b.barrier.Checks, b.term, rules.Own, search.EveryLevel); !c.past.scratch.Filtered() {
 		return
 	}
 	var passing bitset.Set
-	for x := c.derived.spare.Next(); x > above; x = c.derived.spare.Next() {
+	for x := c.past.scratch.Next(); x > above; x = c.past.scratch.Next() {
 		passing.Add(x)
 	}
 	b.left.Retain(passing)
 }
 
-// reach sets row to the ports and facts that follow f with no blocker between: surely so, or possibly.
+// reach sets row to the borders and facts that follow f with no blocker between: surely so, or possibly.
 func (c *cutter) reach(row bitset.Set, f int, b *blocking, sure bool) bitset.Set {
 	row = append(row[:0], c.futureOf(f)...)
 	for _, x := range c.blockersOf(f, b) {
@@ -100,34 +100,34 @@ func (c *cutter) reach(row bitset.Set, f int, b *blocking, sure bool) bitset.Set
 	return row
 }
 
-// fate numbers the sets of ports that have a blocker of some fact in their past: surely, and possibly.
+// fate numbers the sets of borders that have a blocker of some fact in their past: surely, and possibly.
 type fate struct {
 	sure, possible bitset.Tree
-	dead           bool // no port is left that sees the fact
+	dead           bool // no border is left that sees the fact
 }
 
 func (c *cutter) fateOf(f int, b *blocking) fate {
-	ports, blockers := c.zones[c.zoneOf[f]].ports, c.blockersOf(f, b)
+	borders, blockers := c.cohorts[c.cohortOf[f]].borders, c.blockersOf(f, b)
 	if len(blockers) == 0 {
-		return fate{none, none, ports == bitset.EmptyTree}
+		return fate{none, none, borders == bitset.EmptyTree}
 	}
-	if x := blockers[0]; x.sure && c.zoneOf[x.fact] == c.zoneOf[f] {
+	if x := blockers[0]; x.sure && c.cohortOf[x.fact] == c.cohortOf[f] {
 		return fate{none, none, true}
 	}
 	var sure, possible []bitset.Tree
 	for _, x := range blockers {
-		if possible = append(possible, c.zones[c.zoneOf[x.fact]].ports); x.sure {
-			sure = append(sure, c.zones[c.zoneOf[x.fact]].ports)
+		if possible = append(possible, c.cohorts[c.cohortOf[x.fact]].borders); x.sure {
+			sure = append(sure, c.cohorts[c.cohortOf[x.fact]].borders)
 		}
 	}
 	blocked := c.forest.Union(sure, nil)
-	if c.forest.Within(ports, blocked) {
+	if c.forest.Within(borders, blocked) {
 		return fate{none, none, true}
 	}
 	return fate{sure: blocked, possible: c.forest.Union(possible, nil)}
 }
 
-// keepBlockers keeps the members of b that stand between one of some facts and a port, or one of the facts in viewers.
+// keepBlockers keeps the members of b that stand between one of some facts and a border, or one of the facts in viewers.
 func (c *cutter) keepBlockers(facts bitset.Set, b *blocking, viewers bitset.Set) {
 	var unblocked, unsure bitset.Set
 	for f := range facts.Members() {
@@ -146,22 +146,22 @@ func (c *cutter) keepBlockers(facts bitset.Set, b *blocking, viewers bitset.Set)
 	}
 }
 
-// keepTraces leaves a sign of each zone that has members of b, and keeps its newest hazy one, which may follow more than is known.
+// keepTraces leaves a sign of each cohort that has members of b, and keeps its newest uncertain one, which may follow more than is known.
 func (c *cutter) keepTraces(rule *rules.Rule, b *blocking) {
-	var shown, hazy bitset.Set
+	var shown, uncertain bitset.Set
 	for x := range b.members.Members() {
-		if z := int(c.zoneOf[x]); c.isHazy(rule, x) && !hazy.Has(z) {
-			hazy.Add(z)
+		if z := int(c.cohortOf[x]); c.past.isUncertain(rule, x) && !uncertain.Has(z) {
+			uncertain.Add(z)
 			c.kept[b.term.Index].Add(x)
 		}
 	}
 	for x := range c.kept[b.term.Index].Members() {
-		shown.Add(int(c.zoneOf[x]))
+		shown.Add(int(c.cohortOf[x]))
 	}
 	for x := range b.members.Members() {
-		if z := int(c.zoneOf[x]); !shown.Has(z) {
+		if z := int(c.cohortOf[x]); !shown.Has(z) {
 			shown.Add(z)
-			c.lose(c.subjectOf(rule), loss{fact: x, kind: lostTrace})
+			c.lose(c.rules.Subject(rule), loss{fact: x, kind: lostTrace})
 		}
 	}
 }
@@ -242,15 +242,15 @@ func (t *thinning) thin(chain []*stage) {
 // classify sorts a stage's facts by what they are themselves.
 func (t *thinning) classify(s *stage) {
 	type key struct {
-		kind, zone int32
-		marked     fate
+		kind, cohort int32
+		marked       fate
 	}
 	numbers := map[key]int32{}
 	s.classOf = make([]int32, t.facts)
 	for f := range s.members.Members() {
 		k := key{kind: t.kindOf(s.term, f)}
 		if t.markers != nil || t.rule.Pattern.Concurrent { // it is not seen just because the next step is
-			k.zone, k.marked = t.zoneOf[f], t.fateOf(f, t.markers)
+			k.cohort, k.marked = t.cohortOf[f], t.fateOf(f, t.markers)
 		}
 		if _, ok := numbers[k]; !ok {
 			numbers[k] = int32(len(numbers))
@@ -352,10 +352,10 @@ func (t *thinning) refine(earlier, s *stage) {
 // chooseForViewers returns the facts of a stage that later events need. Of those that nobody sees unblocked, it takes only enough for messages.
 func (t *thinning) chooseForViewers(s *stage, endsChain bool) (kept bitset.Set) {
 	type key struct {
-		zone, class int32
-		blocked     fate
-		prefix      rules.Truth
-		hazy        bool
+		cohort, class int32
+		blocked       fate
+		prefix        rules.Truth
+		uncertain     bool
 	}
 	type group struct {
 		count int
@@ -364,9 +364,9 @@ func (t *thinning) chooseForViewers(s *stage, endsChain bool) (kept bitset.Set) 
 	// Some rules take a match wherever it lies.
 	anywhere, groups := endsChain && t.rule.Kind == rules.Never || t.rule.Unlinked, map[key]group{}
 	for f := range s.members.Members() {
-		k := key{zone: t.zoneOf[f], class: s.classOf[f], blocked: t.fateOf(f, s.not)}
+		k := key{cohort: t.cohortOf[f], class: s.classOf[f], blocked: t.fateOf(f, s.not)}
 		if k.blocked.dead && (!anywhere || s.not != nil) {
-			k.class, k.prefix, k.hazy = none, t.markOf(f, s.term.Role(t.typeOf(f)).Index).Truth(search.Prefix), t.isHazy(t.rule, f)
+			k.class, k.prefix, k.uncertain = none, t.key.Mark(f, s.term.Role(t.key.Type(f))).Truth(search.Prefix), t.past.isUncertain(t.rule, f)
 		}
 		g := groups[k]
 		switch alike := g.count == 0 || g.class == s.classOf[f]; {
@@ -378,7 +378,7 @@ func (t *thinning) chooseForViewers(s *stage, endsChain bool) (kept bitset.Set) 
 			kept.Add(f)
 		case t.rule.Unlinked:
 			t.loseLinkable(s, f, alike, endsChain, k.blocked.dead)
-		case !alike && endsChain && t.tracks(t.rule):
+		case !alike && endsChain && t.key.Tracks(t.rule):
 			t.loseMember(t.rule, s.term, f, lostUnlinked)
 		}
 	}

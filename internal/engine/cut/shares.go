@@ -1,4 +1,4 @@
-package monitor
+package cut
 
 import (
 	"iter"
@@ -29,12 +29,12 @@ func (s shareSet) each() iter.Seq[shareSet] {
 	}
 }
 
-func (m *Monitor) allShares() shareSet { return 1<<max(len(m.rules.Shares), 1) - 1 }
+func (p *Past) allShares() shareSet { return 1<<max(len(p.rules.Shares), 1) - 1 }
 
 // shadowShares returns those that yield to the live ones, if there are any of both.
-func (m *Monitor) shadowShares() shareSet {
+func (p *Past) shadowShares() shareSet {
 	var live shareSet
-	for i, share := range m.rules.Shares {
+	for i, share := range p.rules.Shares {
 		if !share.Shadow {
 			live |= shareAt(i)
 		}
@@ -42,7 +42,7 @@ func (m *Monitor) shadowShares() shareSet {
 	if live == 0 {
 		return 0
 	}
-	return m.allShares() &^ live
+	return p.allShares() &^ live
 }
 
 // owners has for each share the facts that concern it: those that may match its terms, and the witnesses of its losses.
@@ -53,27 +53,27 @@ type owners struct {
 }
 
 // ownersOfFacts returns those of at least so many.
-func (m *Monitor) ownersOfFacts(limit int) *owners {
-	o := &m.derived.owners
+func (p *Past) ownersOfFacts(limit int) *owners {
+	o := &p.owners
 	if o.facts == nil {
-		o.facts = make([]bitset.Set, bits.Len64(uint64(m.allShares())))
-		for subject, losses := range m.cut.losses[:min(len(m.cut.losses), 2*len(m.rules.Rules))] {
+		o.facts = make([]bitset.Set, bits.Len64(uint64(p.allShares())))
+		for subject, losses := range p.losses[:min(len(p.losses), 2*len(p.rules.Rules))] {
 			for _, l := range losses {
-				if o.add(m.rules.Rules[subject/2], l.fact); l.marker > 0 {
-					o.add(m.rules.Rules[subject/2], l.marker-1)
+				if o.add(p.rules.Rules[subject/2], l.fact); l.marker > 0 {
+					o.add(p.rules.Rules[subject/2], l.marker-1)
 				}
 			}
 		}
 	}
 	for ; o.seen < limit; o.seen++ {
-		roles := m.format.keptOf(m.typeOf(o.seen)).Roles
+		roles := p.key.Roles(o.seen)
 		for _, role := range roles {
-			if m.markOf(o.seen, role.Index).Truth(search.Guard) != rules.False {
+			if p.key.Mark(o.seen, role).Truth(search.Guard) != rules.False {
 				o.add(role.Rule, o.seen)
 			}
 		}
-		m.work.Visit(len(roles))
-		if m.work.Stopped() {
+		p.work.Visit(len(roles))
+		if p.work.Stopped() {
 			break
 		}
 	}

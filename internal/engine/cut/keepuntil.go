@@ -1,4 +1,4 @@
-package monitor
+package cut
 
 import (
 	"rove.example/rove/internal/engine/bitset"
@@ -32,7 +32,7 @@ func (c *cutter) thinAwaitedTotals(rule *rules.Rule) {
 
 // carryStandIns leaves a term's facts the subtotals that earlier cuts gave them.
 func (c *cutter) carryStandIns(term *rules.Term) {
-	for at, s := range c.cut.standIns {
+	for at, s := range c.past.standIns {
 		if at.term == term.Index {
 			c.standIns[at] = s
 		}
@@ -41,18 +41,18 @@ func (c *cutter) carryStandIns(term *rules.Term) {
 
 // groupByInstances numbers the old facts, with 0 for those that count for none. It returns nil if that is too much work.
 func (c *cutter) groupByInstances(rule *rules.Rule, total *rules.Total) []int {
-	s, groupOf, groups, countings := &c.search, make([]int, c.facts), 1, 0
-	for i, g := range c.instances.openFrom(c.instances.first) {
-		if int(g.rules[i-g.first]) != rule.Index || g.fact == none || int(g.fact) >= c.facts {
+	s, groupOf, groups, countings := c.search, make([]int, c.facts), 1, 0
+	for in := range c.pending.Open {
+		if in.Rule != rule || in.Trigger >= c.facts {
 			continue
 		}
-		s.StartCounting(rule, int(g.fact))
+		s.StartCounting(rule, in.Trigger)
 		split := map[int]int{}
-		for f := range s.CandidatesFor(total, int(g.fact)+1, c.facts) {
+		for f := range s.CandidatesFor(total, in.Trigger+1, c.facts) {
 			if countings++; countings > maxCountings {
 				return nil
 			}
-			if !s.CountsFor(total, f, func(f int) bool { return c.missed(rule, i, f) }) {
+			if !s.CountsFor(total, f, func(f int) bool { return c.pending.Missed(in, f) }) {
 				continue
 			}
 			if split[groupOf[f]] == 0 {
@@ -70,9 +70,9 @@ func (c *cutter) thinGroups(total *rules.Total, groupOf []int) {
 		newest   int
 		subtotal rules.Subtotal
 	}
-	term, groups, earliest := total.Term.Index, map[int]*group{}, c.lateFrom()
+	term, groups, late := total.Term.Index, map[int]*group{}, c.pending.Late()
 	for f := range c.kept[term].Members() {
-		if at := c.instances.arrivalOf(f); at != 0 && isLate(at, earliest) || c.work.Stopped() { // an earlier try may yet make a late one count
+		if late.Has(f) || c.work.Stopped() {
 			continue
 		}
 		if groupOf[f] == 0 {

@@ -1,4 +1,4 @@
-package monitor
+package cut
 
 import (
 	"slices"
@@ -13,18 +13,10 @@ import (
 
 // A cut keeps an old fact only for the terms that need it, and the fact no longer matches any other.
 
-// A subject is a rule, or the Given of one. Each has its own terms.
-func (m *Monitor) subjectOf(rule *rules.Rule) int {
-	if m.rules.Rules[rule.Index].Given == rule {
-		return 2*rule.Index + 1
-	}
-	return 2 * rule.Index
-}
-
-// loss says that a zone had facts of a subject for which nothing stands in.
+// loss says that a cohort had facts of a subject for which nothing stands in.
 type loss struct {
-	fact int // the zone's witness
-	// marker, counting from 1, is the witness of a zone with a marker that follows them all, or else 0.
+	fact int // the cohort's witness
+	// marker, counting from 1, is the witness of a cohort with a marker that follows them all, or else 0.
 	marker int
 	kind   lossKind
 	// latest is the latest time of those facts, if the subject has a window.
@@ -34,7 +26,7 @@ type loss struct {
 type lossKind byte
 
 const (
-	lostTrace    lossKind = 1 << iota // they matter only to a hazy event
+	lostTrace    lossKind = 1 << iota // they matter only to an uncertain event
 	lostUnlinked                      // they matter only to a trigger that does not see them
 	lostTriggers                      // they were triggers, which a later event may not be linked to
 	lostMatches                       // they may decide anything
@@ -48,13 +40,13 @@ const (
 // doomsday is the time of lost facts that had none. It lies in every window.
 var doomsday = time.Unix(1<<40, 0)
 
-type lossKey struct{ subject, zone, markerZone int }
+type lossKey struct{ subject, cohort, markerCohort int }
 
 func (c *cutter) lose(subject int, l loss) {
-	key := lossKey{subject, int(c.zoneOf[l.fact]), none}
+	key := lossKey{subject, int(c.cohortOf[l.fact]), none}
 	if l.marker > 0 {
-		if key.markerZone = int(c.zoneOf[l.marker-1]); c.forest.Within(c.zones[key.zone].ports, c.zones[key.markerZone].ports) {
-			key.markerZone, l.kind = none, lostUnlinked
+		if key.markerCohort = int(c.cohortOf[l.marker-1]); c.forest.Within(c.cohorts[key.cohort].borders, c.cohorts[key.markerCohort].borders) {
+			key.markerCohort, l.kind = none, lostUnlinked
 		}
 	}
 	if had, ok := c.losses[key]; ok {
@@ -75,16 +67,15 @@ func (c *cutter) loseMember(rule *rules.Rule, term *rules.Term, f int, kind loss
 		l.latest = c.search.TimelineOf(term).TimeOr(f, doomsday)
 	}
 	if rule.AnyOrder {
-		l.latest = doomsday
-		if c.pieceAt(c.history.facts[f].values, c.typeOf(f)) == none && !c.stampOf(f).IsZero() {
-			l.latest = c.stampOf(f)
+		if l.latest = c.pending.Stamp(f); l.latest.IsZero() {
+			l.latest = doomsday
 		}
 	}
 	if rule.Kind == rules.Until { // it counts only for the triggers before it
 		c.doubted[rule.Index].below = max(c.doubted[rule.Index].below, f)
 		return
 	}
-	c.lose(c.subjectOf(rule), l)
+	c.lose(c.rules.Subject(rule), l)
 }
 
 // oldMembers returns a new set of the old facts that may match a term, or surely do.
@@ -92,7 +83,7 @@ func (c *cutter) oldMembers(term *rules.Term, sure bool) bitset.Set {
 	members := make(bitset.Set, bitset.BlocksFor(c.facts))
 	copy(members, c.search.Matching(term, search.Guard, sure).Facts())
 	for f := range members.Members() {
-		if !c.owners.factsOf(shareOf(term.Role(c.typeOf(f)).Rule)).Has(f) { // see repeats
+		if !c.owners.factsOf(shareOf(term.Role(c.key.Type(f)).Rule)).Has(f) { // see repeats
 			members.Drop(f)
 		}
 	}
@@ -105,17 +96,15 @@ func (c *cutter) oldMembers(term *rules.Term, sure bool) bitset.Set {
 func (c *cutter) keepFacts() {
 	c.kept, c.standIns, c.losses = make([]bitset.Set, c.rules.Terms), map[member]search.StandIn{}, map[lossKey]loss{}
 	c.doubted, c.lavish = make([]doubts, len(c.rules.Rules)), 0
-	copy(c.doubted, c.cut.doubted)
-	for i, g := range c.instances.openFrom(c.instances.first) {
-		if g.fact != none && int(g.fact) < c.facts {
-			c.kept[c.rules.Rules[g.rules[i-g.first]].When.Index].Add(int(g.fact))
+	copy(c.doubted, c.past.doubted)
+	for in := range c.pending.Open {
+		if in.Trigger < c.facts {
+			c.kept[in.Rule.When.Index].Add(in.Trigger)
 		}
 	}
 	var subjects []*rules.Rule
 	for _, rule := range c.rules.Rules {
-		if c.isWithdrawn(rule) {
-			c.noteWithdrawn(rule.Index)
-		} else {
+		if !c.pending.LeavesOut(rule) {
 			subjects = append(subjects, rule, rule.Given)
 		}
 	}
@@ -131,7 +120,7 @@ func (c *cutter) keepFacts() {
 	}
 	for _, facts := range c.kept {
 		for f := range facts.Members() {
-			c.zones[c.zoneOf[f]].witness = f
+			c.cohorts[c.cohortOf[f]].witness = f
 		}
 	}
 }
@@ -161,22 +150,22 @@ func (c *cutter) markerAfter(f int, markers *blocking) int {
 func (c *cutter) carryLosses(rule *rules.Rule) {
 	var markers *blocking
 	if c.markersOf(rule) != nil {
-		// Only one that was not old then follows all of a zone if it follows its witness.
+		// Only one that was not old then follows all of a cohort if it follows its witness.
 		markers = c.blockingBy(rule.Since, nil)
-		markers.members.RemoveBelow(c.cut.facts)
+		markers.members.RemoveBelow(c.past.facts)
 	}
 	loose := rule.Unlinked && c.search.HasLooseArrow(rule)
-	for _, l := range c.lossesOf(rule) {
+	for _, l := range c.past.lossesOf(rule) {
 		if loose && l.kind&lostLinked != 0 { // the facts that show it may go now
 			l.kind |= lostLoose
 		}
 		if rest := l; l.marker == 0 && l.kind&lostInSight != 0 {
 			if rest.kind &^= lostInSight; rest.kind != 0 {
-				c.lose(c.subjectOf(rule), rest)
+				c.lose(c.rules.Subject(rule), rest)
 			}
 			l.kind, l.marker = l.kind&lostInSight, c.markerAfter(l.fact, markers)
 		}
-		c.lose(c.subjectOf(rule), l)
+		c.lose(c.rules.Subject(rule), l)
 	}
 }
 
@@ -264,8 +253,8 @@ func (c *cutter) thinWindow(rule *rules.Rule) {
 // thinTotal leaves few of each group of facts that any trigger sees all or none of.
 func (c *cutter) thinTotal(total *rules.Total, markers *blocking) {
 	type key struct {
-		zone, kind int32
-		marked     fate
+		cohort, kind int32
+		marked       fate
 	}
 	type group struct {
 		search.StandIn
@@ -273,7 +262,7 @@ func (c *cutter) thinTotal(total *rules.Total, markers *blocking) {
 	}
 	term, groups := total.Term, map[key]*group{}
 	for f := range c.kept[term.Index].Members() {
-		k := key{zone: c.zoneOf[f], marked: c.fateOf(f, markers)}
+		k := key{cohort: c.cohortOf[f], marked: c.fateOf(f, markers)}
 		if total.ReadsTrigger {
 			k.kind = c.kindOf(term, f)
 		}
@@ -283,7 +272,7 @@ func (c *cutter) thinTotal(total *rules.Total, markers *blocking) {
 			groups[k] = g
 		}
 		if total.ReadsTrigger {
-			g.Copies += max(1, c.cut.standIns[member{f, term.Index}].Copies)
+			g.Copies += max(1, c.past.standIns[member{f, term.Index}].Copies)
 			continue
 		}
 		earlier := g.Subtotal
@@ -310,25 +299,11 @@ func (c *cutter) thinTotal(total *rules.Total, markers *blocking) {
 
 // kindOf gives the same number to the facts that a term can tell apart only by their place in the order. It reads no piece.
 func (c *cutter) kindOf(term *rules.Term, f int) int32 {
-	typ, values := c.typeOf(f), c.history.facts[f].values
-	role := term.Role(typ)
-	b := codec.Bool(append(c.current.encoded[:0], byte(c.markOf(f, role.Index).Truth(search.Guard))), c.isHazy(role.Rule, f))
-	if number := c.pieceAt(values, typ); number != none && len(role.Slots) > 0 {
-		p, _ := c.pieces.Find(number)
-		b = codec.Fixed64(codec.Uint(append(b, apartTag), typ.Index), p.Hash)
-	} else {
-		b = append(b, 0)
-		for _, slot := range role.Slots {
-			r := codec.NewReader(c.log[values:])
-			for range slot {
-				r.Bytes()
-			}
-			b = codec.Bytes(b, r.Bytes())
-		}
-	}
-	c.current.encoded = b
+	role := term.Role(c.key.Type(f))
+	b := codec.Bool(append(c.encoded[:0], byte(c.key.Mark(f, role).Truth(search.Guard))), c.past.isUncertain(role.Rule, f))
+	c.encoded = c.pending.AppendValues(b, f, role)
 	c.work.Visit(effort.Record)
-	return c.numberOf(b)
+	return c.numberOf(c.encoded)
 }
 
 // fitFacts makes the subjects that keep the most of a share give up their oldest facts, until all fit. Whatever rules out
@@ -345,8 +320,8 @@ func (c *cutter) fitFacts(subjects []*rules.Rule) {
 		}
 		claims[i] = claim{share: rule.Share, facts: slices.Collect(all.Members())}
 	}
-	c.ration(claims, c.sizes.Facts)
-	c.makeUpForPorts(claims)
+	c.ration(claims, c.Facts)
+	c.makeUpForBorders(claims)
 	c.crowded = 0
 	for i, rule := range subjects {
 		if claims[i].granted < len(claims[i].facts) {
@@ -363,8 +338,8 @@ func (c *cutter) fitFacts(subjects []*rules.Rule) {
 	}
 }
 
-// makeUpForPorts lets a live share whose zones another's triggers have split use the room that the live ones leave.
-func (c *cutter) makeUpForPorts(claims []claim) {
+// makeUpForBorders lets a live share whose cohorts another's triggers have split use the room that the live ones leave.
+func (c *cutter) makeUpForBorders(claims []claim) {
 	var live []*claim
 	for i := range claims {
 		if !c.rules.Shares[claims[i].share].Shadow {
@@ -373,7 +348,7 @@ func (c *cutter) makeUpForPorts(claims []claim) {
 	}
 	for share := range c.rules.Shares {
 		short := func(x *claim) bool { return x.share == share && x.granted < len(x.facts) }
-		if c.pinning&^c.shadowShares()&^shareAt(share) == 0 || !slices.ContainsFunc(live, short) {
+		if c.pinning&^c.past.shadowShares()&^shareAt(share) == 0 || !slices.ContainsFunc(live, short) {
 			continue
 		}
 		before := slices.Clone(claims)
@@ -382,7 +357,7 @@ func (c *cutter) makeUpForPorts(claims []claim) {
 				x.granted = len(x.facts)
 			}
 		}
-		if grantedTo(live) > fullLiveShares*c.sizes.Facts {
+		if grantedTo(live) > fullLiveShares*c.Facts {
 			copy(claims, before)
 		}
 	}
@@ -400,9 +375,9 @@ func (c *cutter) keepMarkers(rule *rules.Rule) {
 	c.keepTraces(rule, markers)
 }
 
-// keepTracked keeps of each zone one fact that shows a later event to be unlinked.
+// keepTracked keeps of each cohort one fact that shows a later event to be unlinked.
 func (c *cutter) keepTracked(rule *rules.Rule) {
-	if !c.tracks(rule) {
+	if !c.key.Tracks(rule) {
 		return
 	}
 	terms := []*rules.Term{rule.When}
@@ -412,11 +387,11 @@ func (c *cutter) keepTracked(rule *rules.Rule) {
 	for _, term := range terms {
 		var seen bitset.Set
 		for f := range c.oldMembers(term, true).Members() {
-			if z := int(c.zoneOf[f]); !seen.Has(z) {
+			if z := int(c.cohortOf[f]); !seen.Has(z) {
 				seen.Add(z)
 				c.kept[term.Index].Add(f)
 			} else if rule.Kind != rules.Assert && len(term.Paths) > 0 {
-				c.lose(c.subjectOf(rule), loss{fact: f, kind: lostTriggers})
+				c.lose(c.rules.Subject(rule), loss{fact: f, kind: lostTriggers})
 			}
 		}
 	}
