@@ -2,12 +2,10 @@ package monitor
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
 )
 
 // The state has thirds and tenths of the notes' sizes, from 100 to 199, rounded. These rules have the same such parts, and compute on with them.
@@ -16,7 +14,6 @@ func TestResultsThatWereStoredRoundedDecideOnlyWhatRoundingCannotChange(t *testi
 		"when: t as t; require: a as x; where: size(x.note) / 3 * t.three == t.size && size(t.note) > 0",
 		"when: t as t; require: a as x; where: size(x.note) * 0.1 * t.ten >= t.size",
 	), oldOffers(t))
-	var undecided error
 	for i, c := range []struct{ size, equal, atLeast string }{
 		{"99", "violated", "satisfied"},
 		{"100", "rule_error", "satisfied"},
@@ -32,14 +29,8 @@ func TestResultsThatWereStoredRoundedDecideOnlyWhatRoundingCannotChange(t *testi
 		for rule, outcome := range []string{"violated", "violated", c.equal, c.atLeast} {
 			want = append(want, fmt.Sprintf("r%d x:%d %s", rule, i+1, outcome))
 		}
-		got := outcomes(m.Verdicts())
-		if !slices.EqualFunc(got, want, func(got, want string) bool { return got == want || strings.HasSuffix(got, "rule_error") }) {
-			t.Fatalf("got %q, want %q", got, want)
-		} else if !slices.Equal(got, want) {
-			undecided = fmt.Errorf("a size of %s is undecided: got %q, want %q", c.size, got, want)
-		}
+		wantVerdicts(t, m, want...)
 	}
-	known.Bug(t, undecided, "is undecided")
 }
 
 func TestNewResultsInAnOldMonitorStayExact(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,8 +44,8 @@ func oldOffers(t *testing.T) []byte {
 	return state
 }
 
-// The stored offers may or may not have had the triggers' digits. Those that are new are exact.
-func TestValuesThatWereAbridgedRoundedAreUnknown(t *testing.T) {
+// The stored offers may or may not have had the triggers' digits. Those that are new are exact, and so are differences beyond rounding.
+func TestValuesThatWereAbridgedRoundedAreUnknownOnlyWhereTheyMayMatch(t *testing.T) {
 	m := load(t, compile(t, offerRules...), oldOffers(t))
 	for i := 100; i < 110; i++ {
 		m.Fold(new(newEvent("s", i+1, "a", offer(i))), 0, timeout)
@@ -53,7 +54,7 @@ func TestValuesThatWereAbridgedRoundedAreUnknown(t *testing.T) {
 		m.Fold(new(newEvent("x", i+1, "t", offer(i), event.ID{Source: "s", Seq: 110})), 0, timeout)
 		var want []string
 		for rule := range offerRules {
-			want = append(want, fmt.Sprintf("r%d x:%d %s", rule, i+1, []string{"rule_error", "satisfied"}[i/10%11/10]))
+			want = append(want, fmt.Sprintf("r%d x:%d %s", rule, i+1, []string{"rule_error", "satisfied", "violated"}[max(0, i/10-9)]))
 		}
 		wantVerdicts(t, m, want...)
 	}
@@ -68,6 +69,16 @@ func TestValuesThatTwoReleasesAbridgedAreNotTakenToDiffer(t *testing.T) {
 	m := load(t, compile(t, offerRules...), append(oldOffers(t), suffix...))
 	foldAll(m, script("s:101 b"))
 	wantVerdicts(t, m, "r0 x:1 rule_error", "r1 x:1 rule_error", "r2 x:1 rule_error", "r3 x:1 rule_error")
+
+	// A new value can be compared with those of either, also after it has waited.
+	for i, offer := range []string{offer(1), offer(200), strings.Replace(offer(200), "200.09999999999999", "200", 1)} {
+		m.Fold(new(newEvent("y", i+1, "t", offer, event.ID{Source: "s", Seq: 102})), 0, timeout)
+	}
+	foldAll(m, script("s:102 b"))
+	got := slices.DeleteFunc(outcomes(m.Verdicts()), func(v string) bool { return !strings.HasPrefix(v, "r0") })
+	if want := []string{"r0 y:1 rule_error", "r0 y:2 violated", "r0 y:3 violated"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
 }
 
 func TestARepeatedMemberCountsAsRulesReadIt(t *testing.T) {

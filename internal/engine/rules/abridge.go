@@ -2,7 +2,6 @@ package rules
 
 import (
 	"crypto/sha256"
-	"slices"
 	"strconv"
 
 	"rove.example/rove/internal/base/codec"
@@ -34,14 +33,14 @@ func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte, old bool) []byte {
 	if v.kind != kindString && v.kind != kindJSON {
 		return nil
 	}
-	if old && (v.kind == kindJSON || len(use.projections) > 0) {
+	if old && v.kind == kindJSON {
 		return nil
 	}
 	b := v.appendIdentity([]byte{abridgedTag})
 	for _, projection := range use.projections {
 		result := ev.Through(projection, &v, new(Value))
 		text, ok := result.asJSON()
-		if !ok {
+		if !ok || old && (projection.rounding != asRead || mayBeRounded(result)) {
 			return nil
 		}
 		b = codec.Bytes(codec.Uint(b, projection.id), text)
@@ -50,18 +49,6 @@ func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte, old bool) []byte {
 		return nil
 	}
 	return b
-}
-
-// withoutRounded makes the operands unknown that fd5eef8 may have rounded, as it computed fingerprints and projections in doubles.
-// Later releases added exact ones to the same states, and nothing tells those apart. So only a string's own fingerprint counts.
-func (ev *Evaluator) withoutRounded(c *Condition, operands []*Value) []*Value {
-	sure := slices.Clone(operands)
-	for i := range sure {
-		if arg := ev.Args[i]; arg != nil && arg.kind == kindAbridged && (c.inputs[i].projection != nil || arg.bits == arg.fingerprint().hash()) {
-			sure[i] = new(Value)
-		}
-	}
-	return sure
 }
 
 // appendIdentity appends what tests of equality need.

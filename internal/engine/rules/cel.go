@@ -301,6 +301,7 @@ func (c *celCompiler) equates(call ast.CallExpr) bool {
 	b, okB := inputIndex(call.Args()[1].AsIdent())
 	if okA && okB {
 		c.current.inputs[a].equated, c.current.inputs[b].equated = true, true
+		c.current.inputs[a].partner, c.current.inputs[b].partner = b, a
 	}
 	return okA && okB
 }

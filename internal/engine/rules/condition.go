@@ -19,8 +19,9 @@ type input struct {
 	projection *Projection // if set, the condition sees only its result
 	// total, if set, stands in place of all the above.
 	total *Total
-	// equated says that the condition only asks whether it equals another input.
+	// equated says that the condition only asks whether it equals the input at partner.
 	equated bool
+	partner int
 }
 
 // Condition is a compiled CEL expression. Its arguments are the attributes that it reads.
@@ -179,7 +180,7 @@ func (ev *Evaluator) operands(c *Condition) []*Value {
 // Test evaluates c on ev.Args.
 func (ev *Evaluator) Test(c *Condition) Truth {
 	if ev.Rounded {
-		return ev.test(c, ev.withoutRounded(c, ev.operands(c)))
+		return ev.testRounded(c, ev.operands(c))
 	}
 	return ev.test(c, ev.operands(c))
 }

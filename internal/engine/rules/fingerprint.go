@@ -45,11 +45,15 @@ func fingerprintOf(v ref.Val) fingerprint {
 	if sum, ok := v.(*fingerprint); ok {
 		return *sum
 	}
-	return sha256.Sum256(appendCanonical(nil, v))
+	return sha256.Sum256(appendCanonical(nil, v, false))
 }
 
 // appendCanonical appends the same bytes for equal JSON values, and no prefix of them for any other value.
-func appendCanonical(b []byte, v ref.Val) []byte {
+func appendCanonical(b []byte, v ref.Val, rounded bool) []byte {
+	if r, ok := v.(rational); ok && rounded {
+		f, _ := r.Float64()
+		v = types.Double(f)
+	}
 	if plain, ok := plainValue(v); ok {
 		return codec.Bytes(codec.Fixed64(append(b, byte(plain.kind)), plain.bits), plain.text)
 	}
@@ -57,7 +61,7 @@ func appendCanonical(b []byte, v ref.Val) []byte {
 	case rational:
 		return codec.Bytes(append(b, '/'), v.RatString())
 	case *vague:
-		return appendCanonical(b, v.start)
+		return appendCanonical(b, v.start, rounded)
 	case types.Null:
 		return append(b, 'n')
 	case types.Timestamp:
@@ -71,14 +75,14 @@ func appendCanonical(b []byte, v ref.Val) []byte {
 	case traits.Lister:
 		b = append(b, '[')
 		for items := v.Iterator(); items.HasNext() == types.True; {
-			b = appendCanonical(b, items.Next())
+			b = appendCanonical(b, items.Next(), rounded)
 		}
 		return append(b, ']')
 	case traits.Mapper:
 		var members [][]byte
 		for keys := v.Iterator(); keys.HasNext() == types.True; {
 			key := keys.Next()
-			sum := sha256.Sum256(appendCanonical(appendCanonical(nil, key), v.Get(key)))
+			sum := sha256.Sum256(appendCanonical(appendCanonical(nil, key, rounded), v.Get(key), rounded))
 			members = append(members, sum[:])
 		}
 		slices.SortFunc(members, bytes.Compare)

@@ -12,6 +12,7 @@ type Projection struct {
 	// id numbers the projections of an entity in the order of their text. Abridged values refer to it.
 	id        int
 	condition *Condition
+	rounding  rounding
 }
 
 // projected is the result of a projection.
@@ -69,7 +70,7 @@ func (c *celCompiler) asProjection(e ast.Expr, locals []string) bool {
 	}
 	outer, in := c.current, inputs[0]
 	c.projections = false
-	in.projection = &Projection{condition: c.compile(ast.NewExprFactory().CopyExpr(e))}
+	in.projection = &Projection{rounding: roundingOf(e), condition: c.compile(ast.NewExprFactory().CopyExpr(e))}
 	c.projections, c.current = true, outer
 	c.replace(e, in)
 	return true

@@ -39,6 +39,7 @@ type extras struct {
 	dates       []ref.Val // see datesWithin
 	boxed       ref.Val
 	fingerprint *fingerprint
+	rounded     *fingerprint
 	projections []projected
 	members     members // of a long list
 	// projectedBytes is what the results of projections hold.
