@@ -175,6 +175,7 @@ func (c *cutter) pinTriggers() {
 			c.pending.Evict(in)
 		}
 	}
+	c.pending.Pay()
 	for source := range c.pending.Owed {
 		c.stays.Add(source)
 	}

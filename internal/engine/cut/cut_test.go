@@ -27,7 +27,8 @@ func (k *key) begin() {
 	work := new(effort.Meter)
 	work.AllowAll()
 	k.graph.Reset(work)
-	k.search.Reset(k, &k.graph, work)
+	k.search.Bind(k, &k.graph, work)
+	k.search.Reset()
 }
 
 func (k *key) Truth(term *rules.Term, f int, _ search.Layer) rules.Truth {
@@ -47,6 +48,7 @@ func (k *key) Tracks(*rules.Rule) bool                            { return false
 func (k *key) LeavesOut(*rules.Rule) bool                         { return false }
 func (k *key) CountOpen() int                                     { return 0 }
 func (k *key) Open(func(Instance) bool)                           {}
+func (k *key) Pay()                                               {}
 func (k *key) Owed(func(int) bool)                                {}
 func (k *key) Needed(func(Need) bool)                             {}
 func (k *key) AppendValues(b []byte, _ int, _ *rules.Role) []byte { return b }
@@ -86,7 +88,8 @@ func TestAnEventThatFollowsOnlyBordersFindsWhatTheWholeHistoryHas(t *testing.T) 
 			s.Last, s.Active, whole.types = step+1, true, append(whole.types, types[r.IntN(1+r.IntN(len(types)))])
 		}
 		var past Past
-		past.Reset(whole, entity, &whole.graph, &whole.search)
+		past.Bind(whole, &whole.graph, &whole.search)
+		past.Reset(entity)
 		plan := past.Plan(request, whole)
 
 		var was []int

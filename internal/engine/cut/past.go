@@ -34,7 +34,7 @@ type Key interface {
 	Tracks(rule *rules.Rule) bool
 }
 
-// Past is what a monitor knows of its old history. The zero value, once it is Reset, has had no cut.
+// Past is what a monitor knows of its old history.
 type Past struct {
 	known
 	key    Key
@@ -79,11 +79,13 @@ type doubts struct {
 // member is a fact in the role of a term.
 type member struct{ fact, term int }
 
-// Reset forgets all that the state has said.
-func (p *Past) Reset(key Key, r *rules.Entity, g *order.Graph, s *search.Search) {
-	p.known, p.judged = known{}, p.judged[:0]
-	p.key, p.rules, p.g, p.search, p.work = key, r, g, s, s.Meter
+// Bind must come first, and then Reset.
+func (p *Past) Bind(key Key, g *order.Graph, s *search.Search) {
+	p.key, p.g, p.search, p.work = key, g, s, s.Meter
 }
+
+// Reset forgets all that the state has said.
+func (p *Past) Reset(r *rules.Entity) { p.known, p.rules, p.judged = known{}, r, p.judged[:0] }
 
 // Steps counts the old ones, with step 0. It is 0 before the first cut.
 func (p *Past) Steps() int { return p.steps }

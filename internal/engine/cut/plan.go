@@ -57,9 +57,10 @@ type Pending interface {
 	// Open yields the open instances that have triggers, and CountOpen counts all.
 	Open(yield func(Instance) bool)
 	CountOpen() int
-	// Evict ends one for lack of room.
+	// Evict ends one for lack of room, and owes its verdict. Pay gives those that the portion has room for.
 	Evict(Instance)
-	// Owed gives what verdicts it can, and yields the sources of the triggers whose verdicts are still to come.
+	Pay()
+	// Owed yields the sources of the triggers whose verdicts are still to come.
 	Owed(yield func(source int) bool)
 	// Needed yields what the events that are not ready follow, those of the newest first.
 	Needed(yield func(Need) bool)
@@ -160,5 +161,6 @@ func (c *cutter) evictOldest() {
 			c.pending.Evict(in)
 		}
 	}
+	c.pending.Pay()
 	c.work.AllowAll()
 }

@@ -47,6 +47,7 @@ func (v cutView) WasBlind() bool                           { return v.m.flags&wa
 func (v cutView) LacksFacts(rule *rules.Rule) bool         { return v.m.flagsOf(rule)&(thinned|late) != 0 }
 func (v cutView) Tracks(rule *rules.Rule) bool             { return v.m.tracks(rule) }
 func (v cutView) LeavesOut(rule *rules.Rule) bool          { return v.m.leavesOut(rule) }
+func (v cutView) Pay()                                     { v.m.pay() }
 func (v cutView) CountOpen() int                           { return v.m.instances.count }
 func (v cutView) Evict(in cut.Instance)                    { v.m.evict(in.Rule, in.Number, in.Trigger) }
 func (v cutView) Missed(in cut.Instance, f int) bool       { return v.m.missed(in.Rule, in.Number, f) }
@@ -61,7 +62,6 @@ func (v cutView) Open(yield func(cut.Instance) bool) {
 }
 
 func (v cutView) Owed(yield func(source int) bool) {
-	v.m.pay()
 	for _, x := range v.m.owed {
 		if !yield(x.trigger.source) {
 			return

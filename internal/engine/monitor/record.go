@@ -3,6 +3,7 @@ package monitor
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -39,12 +40,14 @@ func (f format) appendDigest(b []byte, digest uint64) []byte {
 }
 
 func (f format) readDigest(r *codec.Reader) uint64 {
-	digest := uint64(r.Fixed32())
-	if f != untrackedFormat {
-		digest |= uint64(r.Byte()) << 32
-		digest |= uint64(r.Byte()) << 40
+	if f == untrackedFormat {
+		return uint64(r.Fixed32())
 	}
-	return digest
+	b := r.Take(6)
+	if len(b) < 6 {
+		return 0
+	}
+	return uint64(binary.LittleEndian.Uint32(b)) | uint64(binary.LittleEndian.Uint16(b[4:]))<<32
 }
 
 // keptOf returns the roles in which the state keeps events of a type.

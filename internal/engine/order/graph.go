@@ -55,9 +55,8 @@ func (g *Graph) Reset(work *effort.Meter) {
 
 // AddStep adds one that follows nothing yet.
 func (g *Graph) AddStep() {
-	g.steps = append(g.steps, step{})
-	s := &g.steps[len(g.steps)-1]
-	s.fact, s.facts, s.start, s.end = none, int32(len(g.stepOf)), uint32(len(g.parents)), uint32(len(g.parents))
+	links := uint32(len(g.parents))
+	g.steps = append(g.steps, step{fact: none, facts: int32(len(g.stepOf)), start: links, end: links})
 }
 
 // AddParent makes the latest step follow another.

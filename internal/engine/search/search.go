@@ -102,9 +102,14 @@ func (b *blame) add(other blame, except uint64) {
 // EveryLevel has the bits of all levels.
 const EveryLevel = ^uint64(0)
 
-// Reset forgets all that was learnt, and keeps the memory. It must come first, and again after the graph is reset.
-func (s *Search) Reset(facts Facts, g *order.Graph, work *effort.Meter) {
-	s.facts, s.g, s.Meter, s.rulings = facts, g, work, s.rulings[:0]
+// Bind must come first, and then Reset.
+func (s *Search) Bind(facts Facts, g *order.Graph, work *effort.Meter) {
+	s.facts, s.g, s.Meter = facts, g, work
+}
+
+// Reset forgets all that was learnt, and keeps the memory. It is due when the graph is reset.
+func (s *Search) Reset() {
+	s.rulings = s.rulings[:0]
 	s.ForgetTruths()
 }
 

@@ -70,7 +70,8 @@ func TestSearchesAndTotalsEqualTryingEveryFact(t *testing.T) {
 		x, s, work := &typed{entity: set.Entity("e")}, new(Search), new(effort.Meter)
 		pattern, assertion, reach := x.entity.Rule("p"), x.entity.Rule("n"), []int{3, 30}[seed%2]
 		x.graph.Reset(work)
-		s.Reset(x, &x.graph, work)
+		s.Bind(x, &x.graph, work)
+		s.Reset()
 		work.AllowAll()
 		for f := range []int{40, 200}[seed/2%2] {
 			parents := []int32{int32(max(f-r.IntN(reach), 0)), int32(max(f-r.IntN(reach), 0))}
