@@ -85,3 +85,5 @@ I left that, since larger calls would need a good part of a node's memory. None 
 - A disk that returns after a recovery brings back no key that is past `--retain`, even with an open verdict.
 - An answer that comes while doubt holds its `overdue` verdict back leaves that open.
 - Nothing records who resolved a verdict, since tokens have no names. The node logs the caller's address.
+
+`bench/incident.sh` is no longer in the tree. Commit `528fe4b7` has it.

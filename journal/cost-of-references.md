@@ -50,3 +50,5 @@ The trials are the commits "Try gathering questions at the asker and at the writ
 | The relay's node is killed, among five | All verdicts are `satisfied`, the slowest after 342 ms. |
 | The relay is silent for 10 s | All are `satisfied`. Over a third of the events wait in their monitors, and the nodes use 21% more CPU. |
 | The relay is silent for 20 s, which passes half of `--pending-timeout` | 7,648 of about 172,000 are `inconclusive`. None is wrong or missing, and the nodes use 47% more CPU. |
+
+`bench/references` is no longer in the tree. Commit `528fe4b7` has it.

@@ -160,3 +160,5 @@ The simulator charges nothing for applying views or for making connections again
 | listing all verdicts; the violations | 3.2; 0.5 | 2.5; 0.3 |
 | the newest 100; those of a rare rule | 0.9; 0.4 | 0.9; 1.0 |
 | 32,000 lookups, 32 at once | 32.4 | 26.8 |
+
+`bench/interfaces` is no longer in the tree. Commit `528fe4b7` has it.

@@ -259,3 +259,5 @@ These figures are from an earlier build of this release. Each is the p99 in ms o
 | one zone cut off for 50 s | not run again | 49 to 69, and no `inconclusive`; slowest **165 to 358** | slowest 200 |
 
 A node takes 633 µs of CPU an event in the calm case, against 569.
+
+`bench/collector` is no longer in the tree. Commit `528fe4b7` has it.

@@ -133,3 +133,5 @@ These ran on six or eight busy cores. [The journal](other-interfaces.md) has the
 | one Node.js client | 41,000 to 43,000 events/s |
 | `rove check` of the 704,000 events | 0.7 s |
 | `rove replay` of 262,000 events of XES | 2.5 s |
+
+`bench/collector` is no longer in the tree. Commit `528fe4b7` has it.

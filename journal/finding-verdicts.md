@@ -80,3 +80,5 @@ Stores of 5 million verdicts from `bb9736ec` and from `fd5eef8` gave an exact su
 - Nothing was measured with tables larger than the page cache, or on over five nodes. A question is one message to each shard and back, whatever the size of the fleet.
 - A summary's answers are not added up on their nodes, so thousands of rules make it large.
 - A follower with `since` still reads from the oldest verdict, and its node drops the early ones.
+
+`bench/finding` is no longer in the tree. Commit `528fe4b7` has it.

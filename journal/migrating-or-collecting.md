@@ -140,3 +140,5 @@ one connection. The collector has no recovery, so it now connects from one end b
 
 The first repeat after tuning had rove at half the collectors' CPU, which was too good. The HTTP interface had learnt to wait until the core
 starts its events, and the collector never said so. It was held to 1,024 events a node, and took 30 to 49 µs for an event of 200 B. It now starts them at once.
+
+`bench/collector` is no longer in the tree. Commit `528fe4b7` has it.

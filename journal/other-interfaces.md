@@ -103,3 +103,5 @@ Wall times swung by a factor of five with the neighbours, so the table has the n
 
 The worst gap is a lookup, which costs as much as 30 events. It commits an empty entry to prove that its home still leads, so we expected syncs to be most of that.
 A profile gave them 13%, frames 21% and HTTP 26%, and most of the rest was waking up. A round of confirmations with no sync would send the same frames, so we left the log's rules alone.
+
+`bench/interfaces` is no longer in the tree. Commit `528fe4b7` has it.

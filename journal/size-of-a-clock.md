@@ -31,3 +31,5 @@ every stop. Without that, the tree grows by about 1.5 bytes for each process tha
 - Messages about many keys. A token grows by about 20 bytes a key, and a fleet-wide clock not at all. From these
   figures, the handed-over tree is smaller past about 70 parcels a message. Kestrel's messages are each about one.
 - They record no order that passes only through messages about other keys.
+
+`bench/clocks` is no longer in the tree. Commit `528fe4b7` has it.

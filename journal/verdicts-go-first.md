@@ -78,3 +78,5 @@ In `bench/collector`, rove's p99 was 4.3, 4.4 and 5.1, and that of the collector
 
 **The bad runs at 100,000/s look like storms of takeovers.** The two bad runs of twelve, at 16 and 75 ms, had 630 and 734 elections in 3 s, where the other stamped runs had 90 or none.
 With the limits for lateness fixed at 40 and 60 ms, twelve runs had no such outlier. That is the next thing to mend.
+
+`bench/collector` is no longer in the tree. Commit `528fe4b7` has it.

@@ -128,7 +128,7 @@ var bugs = []bug{
 	},
 	{
 		name: "a-full-node-is-not-dense", file: "protocol/routing/density.go",
-		old: "d.swamped == countsOver {", with: "d.swamped == countsSwamped && !PLANTED {",
+		old: "d.swamped == countsOver {", with: "d.swamped == countsOver && !PLANTED {",
 		tests: []string{"TestGatewaysCarryWhatDirectFramesCannot"},
 	},
 	{

@@ -1,3 +1,0 @@
-package main
-
-import _ "rove.example/rove/internal/verify/nospool" // keeps rings in memory
