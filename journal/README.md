@@ -54,7 +54,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [explaining-a-verdict](explaining-a-verdict.md) | How `rove explain` says more than a monitor can. | current |
 | [unsure-events](unsure-events.md) | How an event with a missing edge is still judged. | current, but [settling-doubt](settling-doubt.md) supersedes its marks and its lowered guards |
 | [settling-doubt](settling-doubt.md) | How doubt ends, and where its cause travels. | current |
-| [rounded-values-are-unknown](rounded-values-are-unknown.md) | Why values that the first release rounded are not guessed at. | the ranges superseded by [one-home-for-old-formats](one-home-for-old-formats.md) |
+| [rounded-values-are-unknown](rounded-values-are-unknown.md) | Why values that the first release rounded are not guessed at. | current |
 | [rules-by-hash](rules-by-hash.md) | Why the view holds only the hashes of the rules. | current |
 | [cuts](cuts.md) | How a key that never ends is judged in bounded space. | current |
 | [rows-of-a-long-key](rows-of-a-long-key.md) | What a long key keeps outside its state, and how that expires. | current |
@@ -214,6 +214,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [review-of-the-control-group](review-of-the-control-group.md) | What the control group no longer needed, and three waits with no safe fix. | history |
 | [where-old-formats-live](where-old-formats-live.md) | Why the migrations were not in one package. | superseded by [one-home-for-old-formats](one-home-for-old-formats.md) |
 | [one-home-for-old-formats](one-home-for-old-formats.md) | How old disks are migrated beside themselves, and what can't be. | current |
+| [state-has-owners](state-has-owners.md) | How the monitor and the home were divided into packages, and what that cost. | current |
 | [when-a-disk-may-go](when-a-disk-may-go.md) | The one rule that says when a disk is no longer needed. | current |
 
 ## Storage

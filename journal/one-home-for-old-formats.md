@@ -1,6 +1,6 @@
 # One home for old formats
 
-It supersedes [where-old-formats-live](where-old-formats-live.md), and most of [rounded-values-are-unknown](rounded-values-are-unknown.md).
+It supersedes [where-old-formats-live](where-old-formats-live.md).
 
 ## The problem
 
@@ -81,5 +81,7 @@ No test objected, because no fixture had an unsplit filter in its shards. The fi
 
 ### Rounded values
 
-The ranges that decided some conditions on them are gone. On a key of over 128 KiB that `fd5eef8` began, a condition on a large value is now `rule_error`, unless it asks whether two strings are equal.
-That is never wrong, and decides less: one of the four labels in that release's fixture was `satisfied`, and is now inconclusive.
+We first deleted the ranges that decide some conditions on them, which saved 220 lines. Every such condition was then `rule_error`, unless it asked whether two strings are equal.
+That is never wrong, but a key that the last release judged was no longer judged, so the ranges are back. They can't be a step, since they depend on the rules and on each new event.
+
+One thing stays simpler. Two lists or objects that were both abridged are never taken to differ, since one may be rounded and the other exact. The releases knew that only of clusters that had run format 2, and passed that down from the view.

@@ -42,7 +42,8 @@ func (c *cutter) changedPasts(i int32) shareSet {
 	s := &c.Steps[i]
 	changed := c.unresolved(i).differences(c.unresolved(s.Previous))
 	for band := (c.g.FactsBelow(int(i)+1) - 1) / bitset.BandSize; s.Linked && band >= 0 && c.owners.any&^changed != 0; band-- {
-		added := c.g.Added(c.g.LinksOf(i), s.Previous, band)
+		var added bitset.Row
+		c.g.Added(&added, c.g.LinksOf(i), s.Previous, band)
 		changed |= c.owners.ofAny(&added, band, c.owners.any&^changed)
 		c.work.Visit(bitset.BandBlocks)
 	}

@@ -12,15 +12,15 @@ type factsOf struct{ m *Monitor }
 
 func (x factsOf) Truth(term *rules.Term, f int, l search.Layer) rules.Truth {
 	m := x.m
-	role := term.Role(m.typeAt(f))
-	switch {
-	case role == nil:
+	if f == len(m.history.facts) {
+		return m.current.guardOf(term)
+	}
+	role := term.Role(m.typeOf(f))
+	if role == nil {
 		return rules.False
-	case f == len(m.history.facts):
-		return m.current.guards[role.Index]
 	}
 	truth := m.markOf(f, role.Index).Truth(l)
-	if truth == rules.True && m.predatesConnector(role, f) {
+	if truth == rules.True && term.NeedsSure && m.predatesConnector(role, f) {
 		return rules.Unknown
 	}
 	return truth
@@ -32,10 +32,10 @@ func (x factsOf) TruthIsAlike(term *rules.Term) bool {
 }
 
 func (x factsOf) Values(term *rules.Term, f int) (slots []int, values []rules.Value) {
-	if slots = term.Role(x.m.typeAt(f)).Slots; f == len(x.m.history.facts) {
-		return slots, x.m.current.values
+	if c := &x.m.current; f == len(x.m.history.facts) {
+		return term.Role(c.typ).Slots, c.values
 	}
-	return slots, x.m.valuesOf(f)
+	return term.Role(x.m.typeOf(f)).Slots, x.m.valuesOf(f)
 }
 
 func (x factsOf) StandIn(term *rules.Term, f int) search.StandIn {
@@ -44,14 +44,6 @@ func (x factsOf) StandIn(term *rules.Term, f int) search.StandIn {
 
 func (x factsOf) Service(f int) string                 { return x.m.serviceOf(f) }
 func (x factsOf) Doubted(term *rules.Term, f int) bool { return settler{x.m}.isDoubtedFact(term, f) }
-
-// typeAt is typeOf for a fact or the current event.
-func (m *Monitor) typeAt(f int) *rules.Type {
-	if f == len(m.history.facts) {
-		return m.current.typ
-	}
-	return m.typeOf(f)
-}
 
 // valuesOf returns the attributes that a fact kept, for each of its type's paths.
 func (m *Monitor) valuesOf(i int) []rules.Value {

@@ -215,6 +215,13 @@ func (c *arrival) triggers(role *rules.Role) bool {
 	return role.Use == rules.AsTrigger && c.guards[role.Index] != rules.False && !c.closed
 }
 
+func (c *arrival) guardOf(term *rules.Term) rules.Truth {
+	if role := term.Role(c.typ); role != nil {
+		return c.guards[role.Index]
+	}
+	return rules.False
+}
+
 func (c *arrival) roles() []*rules.Role {
 	if c.typ == nil {
 		return nil

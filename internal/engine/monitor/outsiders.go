@@ -27,9 +27,9 @@ func (m *Monitor) mayMissEdge(rule *rules.Rule) bool {
 	return m.rules.MayMiss(rule) && (m.rules.Unnamed(rule, m.current.id.Source) != nil || m.hasOutsider(rule))
 }
 
-// predatesConnector reports whether a fact can be a sure match for a role only because it came before a connector was known.
+// predatesConnector reports whether a fact can be a sure match for a role that NeedsSure only because it came before a connector was known.
 func (m *Monitor) predatesConnector(role *rules.Role, f int) bool {
-	return role.Term.NeedsSure && m.rules.AnyUnnamed() && m.doubts.flags&connected == 0 && m.rules.Unnamed(role.Rule, m.history.factID(f).Source) != nil
+	return m.rules.AnyUnnamed() && m.doubts.flags&connected == 0 && m.rules.Unnamed(role.Rule, m.history.factID(f).Source) != nil
 }
 
 // followsOutsider reports whether the current event's past may have one.

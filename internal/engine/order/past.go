@@ -83,7 +83,7 @@ func (g *Graph) gather(r *bitset.Row, c *column, l Links) {
 
 // Reaches reports whether a fact lies at or before a step.
 func (g *Graph) Reaches(step int32, f int) bool {
-	id := g.rowAt(g.column(f/bitset.BandSize, nil), step)
+	id := g.rowAt(g.pasts(f/bitset.BandSize), step)
 	return bitset.Set(g.rows[id][:]).Has(f % bitset.BandSize)
 }
 
@@ -98,10 +98,10 @@ func (g *Graph) LinksTo(anchor int) Links {
 // PastOf sets r to the facts of a band that happened before an anchor.
 func (g *Graph) PastOf(r *bitset.Row, anchor, band int) {
 	if anchor == len(g.stepOf) {
-		g.gather(r, g.column(band, nil), g.next)
+		g.gather(r, g.pasts(band), g.next)
 		return
 	}
-	id := g.rowAt(g.column(band, nil), g.stepOf[anchor])
+	id := g.rowAt(g.pasts(band), g.stepOf[anchor])
 	*r = g.rows[id]
 	r.Flip(band, anchor)
 }
@@ -183,7 +183,7 @@ func (g *Graph) dropImplied(own int32, steps []int32) []int32 {
 	g.past = g.past.Emptied(bitset.BlocksFor(len(g.stepOf)))
 	g.needed = g.needed.Emptied(bitset.BlocksFor(len(steps)))
 	for band := 0; band*bitset.BandSize < len(g.stepOf); band++ {
-		pasts := g.column(band, nil)
+		pasts := g.pasts(band)
 		id := g.rowAt(pasts, own)
 		past := g.rows[id]
 		for i, step := range steps {
@@ -247,16 +247,18 @@ func (g *Graph) AddFollowed(facts bitset.Set, anchor int, markers *Selection) {
 
 // Through returns the facts of a band that lie at or before a step.
 func (g *Graph) Through(step int32, band int) bitset.Row {
-	id := g.rowAt(g.column(band, nil), step)
+	id := g.rowAt(g.pasts(band), step)
 	return g.rows[id]
 }
 
-// Added returns the facts of a band that some links give, and that do not lie at or before a step.
-func (g *Graph) Added(l Links, step int32, band int) (added bitset.Row) {
-	pasts := g.column(band, nil)
-	if known := g.rowAt(pasts, step); known != fullRow {
-		g.gather(&added, pasts, l)
-		added.Exclude(&g.rows[known])
+// Added sets r to the facts of a band that some links give, and that do not lie at or before a step.
+// It returns false, and leaves r alone, if the step has the whole band.
+func (g *Graph) Added(r *bitset.Row, l Links, step int32, band int) bool {
+	pasts := g.pasts(band)
+	known := g.rowAt(pasts, step)
+	if known != fullRow {
+		g.gather(r, pasts, l)
+		r.Exclude(&g.rows[known])
 	}
-	return added
+	return known != fullRow
 }

@@ -72,6 +72,7 @@ type column struct {
 
 	first int32 // the step of the band's first fact, and of rows[0]
 	rows  []rowID
+	steps int // that it has room for
 }
 
 // table holds a column for each band. It keeps their memory when it is emptied.
@@ -79,8 +80,16 @@ type table []*column
 
 func (t table) empty() {
 	for _, c := range t {
-		c.rows = c.rows[:0]
+		c.rows, c.steps = c.rows[:0], 0
 	}
+}
+
+// pasts is column for no selection. That is mostly ready.
+func (g *Graph) pasts(band int) *column {
+	if band < len(g.reach) && g.reach[band].steps == len(g.steps) {
+		return g.reach[band]
+	}
+	return g.column(band, nil)
 }
 
 // column returns a band's column for by, which may be nil, with room for every step.
@@ -93,7 +102,7 @@ func (g *Graph) column(band int, by *Selection) *column {
 		*t = append(*t, &column{band: len(*t), by: by})
 	}
 	c := (*t)[band]
-	c.first = g.stepOf[band*bitset.BandSize]
+	c.first, c.steps = g.stepOf[band*bitset.BandSize], len(g.steps)
 	if n := len(g.steps) - int(c.first) - len(c.rows); n > 0 {
 		c.rows = append(c.rows, make([]rowID, n)...)
 	}

@@ -168,8 +168,12 @@ func (s *Search) totalBefore(total *rules.Total, members *order.Selection, r *ru
 	if alike {
 		return base, subtotal
 	}
+	var fresh bitset.Row
 	for band := 0; band*bitset.BandSize <= members.Newest(); band++ {
-		for i, word := range s.g.Added(l, fullest, band) {
+		if !s.g.Added(&fresh, l, fullest, band) {
+			continue
+		}
+		for i, word := range &fresh {
 			block := band*bitset.BandBlocks + i
 			for word &= members.Facts().Word(block); word != 0 && !s.Stopped(); word &= word - 1 {
 				s.AddFact(total, &subtotal, block*bitset.BlockSize+bits.TrailingZeros64(word))
