@@ -52,11 +52,6 @@ func (c *Connector) Stop() time.Duration {
 	return c.cmd.ProcessState.UserTime() + c.cmd.ProcessState.SystemTime()
 }
 
-// PeakMemory returns the most that a connector which has ended had resident, in kilobytes on Linux.
-func (c *Connector) PeakMemory() float64 {
-	return float64(c.cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)
-}
-
 // Crash kills the connector, and waits until it is gone.
 func (c *Connector) Crash() {
 	c.t.Helper()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/prometheus/procfs"
+
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -36,9 +38,13 @@ func BenchmarkRows(b *testing.B) {
 			connector := connect(b, db, mapping, cluster)
 			await(b, "all events", func() bool { return connector.Metric("events_total") >= float64(b.N) })
 			b.StopTimer()
+			if process, err := procfs.NewProc(connector.Pid); err == nil { // only Linux has it
+				status, err := process.NewStatus()
+				check(b, err)
+				b.ReportMetric(float64(status.VmHWM>>20), "peak-MiB")
+			}
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 			b.ReportMetric(float64(b.N)/connector.Stop().Seconds(), "rows/CPU-s")
-			b.ReportMetric(connector.PeakMemory()/1024, "peak-MiB")
 			wantCounters(b, db, cluster)
 		})
 	}

@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// batchInterval is the least time between two batches that are not full.
-	batchInterval = 2 * time.Millisecond
 	// maxSeen bounds the kinds of events that are learned from rows, and maxSeenType their names.
 	maxSeen, maxSeenType = 64, 100
 	// firstRow numbers a transaction's first row, so that all numbers have ten digits.
@@ -42,7 +40,6 @@ type reader struct {
 	// reached is the place before which all rows have been read, and marked the last that went with a batch.
 	reached, marked place
 	batch           *delivery.Batch // nil while it would be empty
-	sentAt          time.Time
 
 	// begin is nil between transactions.
 	begin  *pglogrepl.BeginMessage
@@ -230,11 +227,9 @@ func (r *reader) flush(ctx context.Context) error {
 	if r.batch == nil && r.reached == r.marked {
 		return nil
 	}
-	m, rest := mark{place: r.reached}, batchInterval-time.Since(r.sentAt)
+	m := mark{place: r.reached}
 	if r.batch != nil {
-		if m.done = r.batch.Done(); r.batch.Full() {
-			rest = 0
-		}
+		m.done = r.batch.Done()
 		if err := r.out.Send(ctx, r.batch); err != nil {
 			return err
 		}
@@ -244,8 +239,7 @@ func (r *reader) flush(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	time.Sleep(rest)
-	r.batch, r.marked, r.sentAt = nil, r.reached, time.Now()
+	r.batch, r.marked = nil, r.reached
 	return nil
 }
 
