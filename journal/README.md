@@ -107,6 +107,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [java-client](java-client.md) | The Java client. | partly superseded by [the-server-reports-a-commit](the-server-reports-a-commit.md) |
 | [tokens-in-baggage](tokens-in-baggage.md) | Why baggage goes only to named hosts. | current |
 | [records-from-kafka](records-from-kafka.md) | How records get their identity and order. | partly superseded by [cursors-in-the-cluster](cursors-in-the-cluster.md) |
+| [rows-from-postgresql](rows-from-postgresql.md) | Reading a database's log: identities, restores, and doubt towards other sources. | current |
 | [live-spans](live-spans.md) | What live spans can decide. | current |
 | [edges-from-connectors](edges-from-connectors.md) | Why a missing edge from a connector's event is no violation. | current |
 | [the-server-reports-a-commit](the-server-reports-a-commit.md) | How a client notices a commit that passes it by. | superseded by [seals](seals.md) |

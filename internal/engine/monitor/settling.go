@@ -367,7 +367,18 @@ func (s settler) hearing(since, now time.Duration) cluster.Hearing {
 			return cluster.Unheard
 		}
 	}
+	if status.flags&connected != 0 && slices.ContainsFunc(heard.Proofs, func(proofs []string) bool { return !slices.ContainsFunc(proofs, s.hasSourceOrProcess) }) {
+		s.makeLasting("")
+		return cluster.NeverHeard
+	}
 	return cluster.AllHeard
+}
+
+func (s settler) hasSourceOrProcess(name string) bool {
+	for range s.history.generationsOf(name) {
+		return true
+	}
+	return s.history.find(name) != none
 }
 
 func (s settler) retry(now time.Duration) {

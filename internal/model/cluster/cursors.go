@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -20,6 +21,8 @@ type Cursor struct {
 	After   uint64 `json:"after" proto:"164"`
 	// Text means nothing to the nodes. Only a change that removes the cursor has none.
 	Text string `json:"text" proto:"165"`
+	// Gate is set while a break may have cost any key of the partition an event. It is the source of the silent event that the keys without that doubt have.
+	Gate string `json:"gate,omitempty" proto:"611"`
 }
 
 func compareCursors(a, b Cursor) int {
@@ -33,7 +36,7 @@ func (c Cursor) Follows(stored Cursor) bool {
 
 func (c Cursor) size() int {
 	const overhead = 32
-	return len(c.Connector) + len(c.Text) + overhead
+	return len(c.Connector) + len(c.Text) + len(c.Gate) + overhead
 }
 
 // CursorsFit reports whether there is room for some more cursors, or newer ones.
@@ -89,6 +92,25 @@ func (v *View) StoreCursors(wanted []Cursor) {
 	if v.CursorsFit(wanted) {
 		v.Cursors = WithCursors(v.Cursors, wanted)
 	}
+}
+
+// Proofs has a list for each log that may have lost some of an entity's events. A key is whole if it has a source or a process from it:
+// a Gate, or another partition of a log that keeps each key in one.
+func (v *View) Proofs(entity string) (all [][]string) {
+	for _, c := range v.Connectors {
+		ofConnector := func(cursor Cursor) bool { return cursor.Connector == c.Name }
+		if len(c.Unnamed) == 0 || !c.MayLog(entity) || !slices.ContainsFunc(v.Cursors, func(cursor Cursor) bool { return cursor.Gate != "" && ofConnector(cursor) }) {
+			continue
+		}
+		var proofs []string
+		for _, cursor := range v.Cursors {
+			if c.Ordered && ofConnector(cursor) {
+				proofs = append(proofs, cmp.Or(cursor.Gate, fmt.Sprintf("%s%d#", c.Log, cursor.Partition)))
+			}
+		}
+		all = append(all, proofs)
+	}
+	return all
 }
 
 // FindCursor returns what a sorted list has for another cursor's connector and partition, or the zero value.

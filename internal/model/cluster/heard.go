@@ -15,6 +15,8 @@ type Heard struct {
 	Through time.Duration
 	// Lost has the times in which one that was given up may have run. It is never changed.
 	Lost []Span
+	// Proofs says which keys no log has lost an event of. See View.Proofs.
+	Proofs [][]string
 }
 
 // EverythingHeard holds at the end of a file.

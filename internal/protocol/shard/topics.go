@@ -26,3 +26,11 @@ func (h *home) keyThrough(key string, due time.Duration) time.Duration {
 	}
 	return min(through, heard)
 }
+
+// heard says who may still hold a key's events, or has lost them.
+func (h *home) heard(key string) cluster.Heard {
+	entity, _ := cluster.SplitKey(key)
+	heard := h.env.Watermarks.Heard(key)
+	heard.Proofs = h.env.View.Proofs(entity)
+	return heard
+}

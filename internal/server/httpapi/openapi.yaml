@@ -865,6 +865,7 @@ components:
         version: {type: integer, format: int64}
         after: {type: integer, format: int64, description: "It is stored only if no other reader has written since this version."}
         text: {type: string}
+        gate: {type: string, description: "After a break, doubt towards the connector settles only on keys that have an event of this source."}
     Count: {type: integer, format: int64, minimum: 0}
     Seq: {type: integer, format: int64, minimum: 1}
     Names: {type: array, items: {type: string}}

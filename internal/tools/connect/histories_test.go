@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
+	"rove.example/rove/client"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/connecttest"
 	"rove.example/rove/internal/verify/known"
@@ -177,4 +178,33 @@ func TestAnIdleConnectorLeavesAFrozenNode(t *testing.T) {
 		metrics, _ := cluster.Nodes[1].Client().Metrics(t.Context())
 		return metrics["rove_client_streams"] > 0
 	})
+}
+
+// Each key is shipped, and rove has no first step of any. That of "lost" may be in the record that can't be read.
+func TestNoDoubtSettlesTowardsARecordThatABreakMayHaveLost(t *testing.T) {
+	t.Parallel()
+	const unsure, violated = "inconclusive", "violated"
+	for settings, want := range map[string]map[string]string{
+		"order: log, starts: [step]":   {"lost": unsure, "before": unsure, "after": violated, "beside": violated},
+		"order: tokens":                {"lost": unsure, "before": unsure, "after": unsure, "beside": unsure},
+		"order: tokens, doubt-for: 1s": {"lost": violated, "before": violated, "after": violated, "beside": violated},
+	} {
+		t.Run(settings, func(t *testing.T) {
+			t.Parallel()
+			cluster, kafka := localtest.Start(t, "{entity: parcel, settle: 3s, rules: [{name: r, when: shipped, require: first}]}"), connecttest.StartKafka(t, 2)
+			connecttest.Start(t, stepsOf(kafka, settings), cluster.URLs()...)
+			await(t, "the connector to join", func() bool { g := kafka.GroupInfo("rove"); return g != nil && g.State == "Stable" })
+			beside := step("beside", 2)
+			beside.Partition = 1
+			produce(t, kafka.Client(kgo.RecordPartitioner(kgo.ManualPartitioner())), step("before", 2), kgo.KeyStringRecord("lost", "not JSON"), step("after", 2), beside)
+			kafka.AwaitCommitted()
+			rove, err := client.New(client.Options{Nodes: cluster.URLs()})
+			check(t, err)
+			for key := range want {
+				rove.Emit(t.Context(), "parcel", key, "shipped")
+			}
+			check(t, rove.Close(t.Context()))
+			wantOutcomes(t, cluster, want)
+		})
+	}
 }

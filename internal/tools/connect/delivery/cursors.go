@@ -46,14 +46,17 @@ func TakeOver(known []cluster.Cursor, connector string, part uint32) cluster.Cur
 	return c
 }
 
-// StoreCursors gives some stored cursors new texts. If any has changed, it returns all that the cluster then has for the topic.
-func (o *Outlet) StoreCursors(ctx context.Context, topic string, texts map[*cluster.Cursor]string) ([]cluster.Cursor, error) {
+// Content is the part of a cluster.Cursor that its reader chooses.
+type Content struct{ Text, Gate string }
+
+// StoreCursors gives some stored cursors new contents. If any has changed, it returns all that the cluster then has for the topic.
+func (o *Outlet) StoreCursors(ctx context.Context, topic string, contents map[*cluster.Cursor]Content) ([]cluster.Cursor, error) {
 	call, changed := schema.CursorsCall{Topic: topic}, []*cluster.Cursor{}
-	for stored, text := range texts {
-		if text != stored.Text {
+	for stored, content := range contents {
+		if content != (Content{stored.Text, stored.Gate}) {
 			stored.Version++
 			wanted := *stored
-			wanted.Text = text
+			wanted.Text, wanted.Gate = content.Text, content.Gate
 			call.Store, changed = append(call.Store, wanted), append(changed, stored)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/tools/connect/delivery"
+	"rove.example/rove/internal/tools/connect/progress"
 )
 
 const (
@@ -45,13 +46,25 @@ func (m *membership) commit(ctx context.Context, client *kgo.Client) {
 
 // store returns the cursors of some partitions once the cluster has them, and all that it then has, if any has changed.
 func (m *membership) store(ctx context.Context, partitions map[int32]*partition) (map[int32]*cursor, []cluster.Cursor, error) {
-	cursors, texts := map[int32]*cursor{}, map[*cluster.Cursor]string{}
+	cursors, contents := map[int32]*cursor{}, map[*cluster.Cursor]delivery.Content{}
 	for number, p := range partitions {
 		cursors[number] = p.progress()
-		texts[&p.stored] = cursors[number].String()
+		contents[&p.stored] = delivery.Content{Text: cursors[number].String(), Gate: m.gateOf(cursors[number], p.process, p.now())}
 	}
-	all, err := m.out.StoreCursors(ctx, m.topic, texts)
+	all, err := m.out.StoreCursors(ctx, m.topic, contents)
 	return cursors, all, err
+}
+
+// gateOf returns what a key must have for doubt towards a partition to settle. Where no gate vouches for a key, a loss leaves none whole.
+func (s *Source) gateOf(c *cursor, process string, now time.Time) string {
+	if s.mapping.IsGated() && len(c.Later) == 0 {
+		return c.OpenGate(process, now, s.doubtFor)
+	}
+	lost := progress.Breaks{BrokeAt: c.LostAt}
+	if s.mapping.IsGated() {
+		lost.BrokeAt = max(c.LostAt, c.BrokeAt)
+	}
+	return lost.OpenGate(process+"lost", now, s.doubtFor)
 }
 
 func (m *membership) commitOffsets(ctx context.Context, client *kgo.Client, partitions map[int32]*partition, cursors map[int32]*cursor) (failure error) {

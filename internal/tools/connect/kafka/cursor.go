@@ -21,6 +21,8 @@ type cursor struct {
 	OpenIn *int32 `json:"open_in,omitempty"`
 	// GrewAt is the Unix time at which more partitions were last found, or could not be ruled out.
 	GrewAt int64 `json:"grew_at,omitempty"`
+	// LostAt is that of the last break that may have cost a key a record. The topic's age and its growth only cost keys their order or their start.
+	LostAt int64 `json:"lost_at,omitempty"`
 	// Rewritten is the end of the log when it was found to have lost records. Their place is unknown, but lies before it.
 	Rewritten int64 `json:"rewritten,omitempty"`
 }

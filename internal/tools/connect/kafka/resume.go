@@ -27,8 +27,10 @@ type origin struct {
 }
 
 const (
-	causeRemade = "the topic was made anew"
-	causeGrown  = "the topic has more partitions than before"
+	causeRemade     = "the topic was made anew"
+	causeGrown      = "the topic has more partitions than before"
+	causeWasSmaller = "its keys show that it had fewer partitions"
+	causeOld        = "its earliest records are gone"
 )
 
 // resume finds where to go on with a topic of some shape under a mapping. Whatever differs from the cursor is a break.
@@ -38,11 +40,11 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, m *mappi
 		p.cursor, from.others = *from.own, []*cursor{from.own}
 		p.Landmarks, p.Ahead = slices.Clone(p.Landmarks), m.RenameEntities(p.Ahead)
 	case from.growth == grown:
-		p.grow("its keys show that it had fewer partitions")
+		p.grow(causeWasSmaller)
 	case from.growth == maybeGrown:
 		p.GrewAt = p.now().Unix()
 	}
-	p.BrokeAt = max(p.BrokeAt, from.remadeAt)
+	p.BrokeAt, p.LostAt = max(p.BrokeAt, from.remadeAt), max(p.LostAt, from.remadeAt)
 	for _, other := range from.others { // a partition with no cursor may be a new one, whose keys had records in the others
 		p.BrokeAt, p.GrewAt = max(p.BrokeAt, other.BrokeAt), max(p.GrewAt, other.GrewAt)
 		if other.Topic != now.Topic {

@@ -67,9 +67,7 @@ func Read(settings, events rules.Field) *Source {
 		f["topic"].Report(fmt.Sprintf("%.40q is not a topic's name", s.topic), "give each topic a source of its own")
 	}
 	if !s.mapping.ByLog {
-		for _, name := range []string{"starts", "doubt-for"} {
-			f[name].Report(name+" has no effect here", "it goes with order: log")
-		}
+		f["starts"].Report("starts has no effect here", "it goes with order: log")
 	}
 	s.connection = []kgo.Opt{kgo.SeedBrokers(s.brokers...), kgo.ClientID("rove")}
 	if config := mapping.ReadTLS(f["tls"]); config != nil {

@@ -51,6 +51,11 @@ func ReadRecords(list rules.Field, names []string, byLog bool) *Mapping {
 	return m
 }
 
+// IsGated reports whether some of the events get gates after a break.
+func (m *Mapping) IsGated() bool {
+	return m.ByLog && slices.ContainsFunc(m.Entries, func(e *Entry) bool { return e.seq == nil })
+}
+
 // Entities lists those of the entries, each once.
 func (m *Mapping) Entities() (all []string) {
 	for _, e := range m.Entries {

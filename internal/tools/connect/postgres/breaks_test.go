@@ -1,11 +1,16 @@
 package postgres_test
 
 import (
+	"log/slog"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/tools/apiclient"
+	connector "rove.example/rove/internal/tools/connect"
 	"rove.example/rove/internal/verify/connecttest"
 	"rove.example/rove/internal/verify/pgtest"
+	"rove.example/rove/internal/verify/short"
 )
 
 func (s *shop) stop() {
@@ -16,6 +21,7 @@ func (s *shop) stop() {
 
 // Each mishap may cost the order "old" a row, so its payment is not violated. An order that opens afterwards is judged as ever.
 func TestWhatMayLoseARowIsABreak(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	restoreUnder := func(s *shop, rows int) {
 		restore := s.db.Snapshot()
@@ -155,5 +161,29 @@ func TestAnIdlePublicationHoldsNoLogAndAConnectorStandsBy(t *testing.T) {
 	})
 	if second.Metric("events_total") == 0 {
 		t.Error("the second connector has sent nothing")
+	}
+}
+
+func TestTwoDatabasesWithOneSlotNameEndAConnector(t *testing.T) {
+	s := startShop(t, orderRules, invoiceTypes)
+	s.stop()
+	sources, err := connector.Parse([]byte(s.mapping))
+	check(t, err)
+	ended := make(chan error, 1)
+	go func() {
+		ended <- connector.Run(t.Context(), sources, connector.Config{
+			Cluster: apiclient.Config{URLs: s.cluster.URLs()}, Rejects: filepath.Join(t.TempDir(), "rejects"), Log: slog.New(slog.DiscardHandler),
+		})
+	}()
+	s.take("order", "open")
+	awaitConfirmed(s.db)
+	other := pgtest.StartLogical(t, invoiceSchema)
+	connect(t, other, strings.Replace(s.mapping, s.db.ReaderEnv(s.db.URL), other.ReaderEnv(other.URL), 1), s.cluster)
+	await(t, "the first connector to end", func() bool {
+		s.take("order", "open")
+		return len(ended) > 0
+	})
+	if err := <-ended; !strings.Contains(err.Error(), "its own name") {
+		t.Error(err)
 	}
 }

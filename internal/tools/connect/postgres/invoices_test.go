@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"rove.example/rove/internal/verify/connecttest"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
+	"rove.example/rove/internal/verify/short"
 )
 
 var outage = flag.Duration("outage", 12*time.Second, "for how long the cluster is stopped. The default outlasts the stream's timeout")
@@ -130,10 +132,12 @@ func (s *shop) trade(after func(n int)) {
 }
 
 func TestInvoicesGetExactlyTheirViolations(t *testing.T) {
+	short.Skip(t)
 	startShop(t, orderRules+capturedRule, invoiceTypes).trade(func(int) {})
 }
 
 func TestKillsOfTheConnectorAndANodeChangeNoViolation(t *testing.T) {
+	short.Skip(t)
 	s := startShop(t, orderRules+capturedRule, invoiceTypes)
 	s.trade(func(n int) {
 		if n%100 == 50 {
@@ -178,6 +182,8 @@ func TestABadRowIsARejectAndHoldsUpNoOther(t *testing.T) {
 }
 
 func TestARowIsUnsureOnlyTowardsOtherSources(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
 	for name, types := range map[string]string{"listed": invoiceTypes, "learned": ""} {
 		t.Run(name, func(t *testing.T) {
 			s := startShop(t, orderRules+"  - {name: captured-first, when: paid, require: captured}\n  - {name: paid-first, when: captured, require: paid}", types)
@@ -217,6 +223,7 @@ func TestALostSlotIsABreak(t *testing.T) {
 }
 
 func TestTheSlotHoldsTheLogWhileTheClusterIsDown(t *testing.T) {
+	short.Skip(t)
 	s := startShop(t, orderRules, invoiceTypes)
 	for _, node := range s.cluster.Nodes {
 		node.Kill()
@@ -245,6 +252,7 @@ func TestTheSlotHoldsTheLogWhileTheClusterIsDown(t *testing.T) {
 
 // The connector is down while all this happens, and comes back after every deadline.
 func TestALaggingConnectorPassesNoLateAnswerAndFailsNoTimelyOne(t *testing.T) {
+	short.Skip(t)
 	s := startShop(t, `
 entity: order
 rules:
@@ -270,17 +278,76 @@ rules:
 	})
 }
 
+const settlingRules = "{entity: order, settle: 1s, rules: [{name: paid-first, when: captured, require: paid}, {name: captured-first, when: paid, require: captured}]}"
+
 func TestDoubtSettlesOnlyOnceTheLogIsRead(t *testing.T) {
-	s := startShop(t, "{entity: order, settle: 1s, rules: [{name: paid-first, when: captured, require: paid}, {name: captured-first, when: paid, require: captured}]}", invoiceTypes)
-	s.connector.Crash()
-	s.take("paid", "paid")
-	s.take("uncaptured", "paid")
-	s.capture("paid")
-	s.capture("unpaid")
-	time.Sleep(3 * time.Second)
-	if early := connecttest.Verdicts(t, s.cluster, 0); len(early) > 0 {
-		t.Fatalf("with no connector, there is %+v", early)
+	short.Skip(t)
+	t.Parallel()
+	for name, lag := range map[string]func(s *shop) (end func()){
+		"no connector": func(s *shop) func() {
+			s.connector.Crash()
+			return s.connect
+		},
+		"a stalled stream": func(s *shop) func() {
+			var sender int
+			check(s.t, s.db.DB.QueryRow("SELECT active_pid FROM pg_replication_slots").Scan(&sender))
+			check(s.t, syscall.Kill(sender, syscall.SIGSTOP))
+			return func() { check(s.t, syscall.Kill(sender, syscall.SIGCONT)) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startShop(t, settlingRules, invoiceTypes)
+			end := lag(s)
+			s.take("paid", "paid")
+			s.take("uncaptured", "paid")
+			s.capture("paid")
+			s.capture("unpaid")
+			time.Sleep(4 * time.Second)
+			early := connecttest.Verdicts(t, s.cluster, 0)
+			if end(); len(early) > 0 {
+				t.Fatalf("before the log is read, there is %+v", early)
+			}
+			s.want(map[string]int{"paid paid-first unordered": 1, "paid captured-first unordered": 1, "unpaid paid-first violated": 1, "uncaptured captured-first violated": 1})
+		})
 	}
+}
+
+func TestNoDoubtSettlesTowardsARowThatABreakMayHaveLost(t *testing.T) {
+	s := startShop(t, settlingRules, invoiceTypes)
+	s.take("known", "open")
+	s.stop()
+	s.take("known", "paid")
+	s.take("unknown", "paid")
+	s.capture("known")
+	s.db.Exec("SELECT pg_drop_replication_slot('rove')")
+	s.mapping = strings.Replace(s.mapping, "slot: rove", "slot: rove, starts: [open]", 1)
 	s.connect()
-	s.want(map[string]int{"paid paid-first unordered": 1, "paid captured-first unordered": 1, "unpaid paid-first violated": 1, "uncaptured captured-first violated": 1})
+	s.take("whole", "open")
+	s.capture("unknown")
+	s.capture("whole")
+	s.want(map[string]int{"known paid-first unsure": 1, "unknown paid-first unsure": 1, "whole paid-first violated": 1})
+}
+
+func TestABreaksDoubtEnds(t *testing.T) {
+	s := startShop(t, settlingRules, invoiceTypes)
+	s.stop()
+	s.mapping = strings.Replace(s.mapping, "slot: rove", "slot: rove, doubt-for: 1s", 1)
+	s.connect()
+	s.db.Exec("TRUNCATE invoices")
+	await(t, "the break", func() bool { return s.connector.Metric("breaks_total") > 0 })
+	time.Sleep(3 * time.Second)
+	s.take("uncaptured", "paid")
+	awaitConfirmed(s.db)
+	s.capture("unpaid")
+	s.want(map[string]int{"unpaid paid-first violated": 1, "uncaptured captured-first violated": 1})
+}
+
+// A server waits for its streams to confirm all that they were sent.
+func TestAServerShutsDownThoughTheClusterIsDown(t *testing.T) {
+	s := startShop(t, orderRules, invoiceTypes)
+	for _, node := range s.cluster.Nodes {
+		node.Kill()
+	}
+	s.take("order", "open")
+	s.db.Stop()
 }

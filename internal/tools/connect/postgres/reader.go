@@ -61,7 +61,7 @@ type reader struct {
 
 func newReader(s *spell, p *proof) *reader {
 	r := &reader{spell: s, proof: p, tables: map[uint32]*table{}, codecs: map[uint32]encoder{}, entities: s.mapping.Entities(), open: s.openEntities()}
-	r.process, r.mapper.NullIsNoKey = s.announcement(s.stream.database, nil).Log+"0#", true
+	r.process, r.mapper.NullIsNoKey = s.process(), true
 	r.filler = delivery.Filler{Log: s.out.Log, InOrder: true, LastFields: r.row.fields}
 	r.reached = place{s.Offset, s.Last} // which nothing changes before the first mark
 	r.marked = r.reached

@@ -46,8 +46,9 @@ type spell struct {
 	hurryLook chan struct{}
 	// stored is what the cluster has. Only one goroutine at a time uses it.
 	stored cluster.Cursor
-	// confirmable is the Offset in that, once the log is proven.
+	// These are the Offset and the Era in that, once the log is proven.
 	confirmable atomic.Int64
+	storedEra   atomic.Uint64
 	// looking keeps sightings in their order.
 	looking sync.Mutex
 
@@ -257,16 +258,21 @@ func (s *spell) store(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	s.mu.Lock()
-	text, offset, proven := s.String(), s.Offset, s.proven
+	content := delivery.Content{Text: s.String(), Gate: s.OpenGate(s.process(), time.Now(), s.doubtFor)}
+	offset, proven, era := s.Offset, s.proven, s.Era
 	s.mu.Unlock()
-	all, err := s.out.StoreCursors(ctx, s.slot, map[*cluster.Cursor]string{&s.stored: text})
+	all, err := s.out.StoreCursors(ctx, s.slot, map[*cluster.Cursor]delivery.Content{&s.stored: content})
 	if other := parseCursor(cluster.FindCursor(all, s.stored).Text); err != nil && other != nil && other.Database != s.stream.database && s.stored.Text != "" {
 		return errRival
 	} else if err == nil && proven {
 		s.confirmable.Store(offset)
+		s.storedEra.Store(era)
 	}
 	return err
 }
+
+// process is what the sources of its events begin with.
+func (s *spell) process() string { return s.announcement(s.stream.database, nil).Log + "0#" }
 
 // storeOrWarn may fail while the cluster is down, since the slot then only holds more log.
 func (s *spell) storeOrWarn(ctx context.Context) error {

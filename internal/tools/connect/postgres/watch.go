@@ -124,7 +124,7 @@ func (source *Source) Drain(ctx context.Context) error {
 
 func (s *spell) hasPassed(ctx context.Context, end int64) bool {
 	s.mu.Lock()
-	holding, passed := s.holding, s.proven && s.Offset >= end
+	holding, passed := s.holding, s.proven && s.Offset >= end && s.Era == s.storedEra.Load() // no doubt may settle before the nodes know of a break
 	s.mu.Unlock()
 	if holding {
 		return passed

@@ -88,8 +88,19 @@ func (b *Breaks) IsWholeFrom(offset int64) bool { return offset >= max(b.BrokeBe
 // gate returns the silent event that goes before a key's first record since the last break, and that all later ones of a process follow.
 // It is sure only before the key's start. The first that arrives stands, so the key's monitor remembers this for any later reader.
 func (b *Breaks) gate(process string, before *event.Event, whole bool) *event.Event {
-	source := process + event.Unnumbered + "break@" + strconv.FormatInt(b.BrokeAt, 10) + "." + strconv.FormatUint(b.Era, 36)
-	return &event.Event{Entity: before.Entity, Key: before.Key, Type: event.JoinType, ID: event.ID{Source: source, Seq: 1}, Unsure: !whole}
+	return &event.Event{Entity: before.Entity, Key: before.Key, Type: event.JoinType, ID: event.ID{Source: b.gateSource(process), Seq: 1}, Unsure: !whole}
+}
+
+// OpenGate returns the source of that event for as long as keys from before the break live, and then nothing. See cluster.Cursor.
+func (b *Breaks) OpenGate(process string, now time.Time, keyLife time.Duration) string {
+	if b.BrokeAt == 0 || b.outlived(now, keyLife) {
+		return ""
+	}
+	return b.gateSource(process)
+}
+
+func (b *Breaks) gateSource(process string) string {
+	return process + event.Unnumbered + "break@" + strconv.FormatInt(b.BrokeAt, 10) + "." + strconv.FormatUint(b.Era, 36)
 }
 
 // PatchGate returns one that goes before a record which names no past, since it lies before Patchy. It keeps that doubt from settling.
