@@ -13,3 +13,5 @@ Found by a tester of the clients (clients-25).
 **Test.** "a program ends while dials to its nodes get no answer" in `exit.test.ts` failed without the fix.
 
 **Rerun.** 10.2 s and 10.3 s.
+
+**It came back** with the rings, which moved the last wait into the exit: 12.3 s with one URL, since the dial no longer counted. It counts again, and the test now checks that, which its limit of 35 s had not.

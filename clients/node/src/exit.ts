@@ -16,7 +16,7 @@ export const HAS_NO_THREADS = permission?.has("worker") === false;
 const leavers = new Set<Leaver>();
 const hooks = [] as (() => void)[];
 let [ranDry, exiting, inHook, gaveUp] = [false, false, false, false];
-let [hasLeft, unflushed] = [false, false];
+let [hasLeft, unflushed, dialledMs] = [false, false, 0];
 
 // Nothing is done before "exit" if that can be helped, since keeping the event loop alive runs the program's own listeners again.
 process.once("beforeExit", () => (ranDry = true));
@@ -52,7 +52,12 @@ function leaveAll(lastChance: boolean): void {
 
 /** Only a wait in vain uses it up. */
 function patienceMs(): number {
-  return gaveUp ? 0 : ranDry ? PATIENT_MS : HURRIED_MS;
+  return gaveUp ? 0 : ranDry ? PATIENT_MS - dialledMs : HURRIED_MS;
+}
+
+/** Takes how long the last dial went unanswered, or 0 as the next begins. A dial keeps a process alive that has run out of work. */
+export function noteDial(ms: number): void {
+  if (!exiting) dialledMs = ms;
 }
 
 export function pause(ms: number): void {

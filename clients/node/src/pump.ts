@@ -4,7 +4,7 @@ import { clearTimeout, setTimeout } from "node:timers";
 import { isMainThread } from "node:worker_threads";
 import { malformed, Writer } from "./bytes.js";
 import { courierFor, courierIsStarting, deadAmong } from "./courier.js";
-import { HAS_NO_THREADS, pause } from "./exit.js";
+import { HAS_NO_THREADS, noteDial, pause } from "./exit.js";
 import { decodeEvent, decodeHello, decodeQuestions, type Frame, Kind } from "./frames.js";
 import type { Ledger } from "./ledger.js";
 import { type Keeper, Line, upgradeFor } from "./line.js";
@@ -166,6 +166,7 @@ export class Pump implements Keeper {
   #dial(index: number, orphan = ""): void {
     const [line, node] = [this.#add(new Line(this, index, orphan)), this.settings.nodes[index]!];
     [line.waited, this.#hopeful] = [0, false];
+    noteDial(0);
     if (this.#exiting || !isMainThread) line.socket = courierFor(line, upgradeFor(node, this.settings));
     if (line.socket) this.#greet(line);
     else line.dial(node, this.settings);
@@ -201,6 +202,7 @@ export class Pump implements Keeper {
     if (line === this.#line && line.index !== undefined) {
       this.settings.onError(new RoveError("connection", `node ${this.settings.nodes[line.index]!.host}: ${cause}`));
       this.#rota.fail(line.index, performance.now());
+      if (!line.socket) noteDial(line.waited ?? 0);
     }
     this.#hangUp([line]);
     this.#stepBy(this.#rota.dialAt);

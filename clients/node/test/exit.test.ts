@@ -248,7 +248,12 @@ test("a program ends while dials to its nodes get no answer", { timeout: 35_000 
   const queue = Array.from({ length: 4 }, () => createConnection(port, "127.0.0.1").on("error", () => {}));
   t.after(() => [queue.map((socket) => socket.destroy()), listener.terminate()]);
   const urls = Array.from({ length: 40 }, (_, i) => `http://127.0.0.1:${port}/${i}`); // a round of them takes 40 s
-  assert.match(await emitAndEnd(...urls), /ends with events unsent/);
+  const tellPatience = `(await import(${JSON.stringify(new URL("../src/exit.js", import.meta.url))})).leaveAtExit({
+    leave: (deadline) => (console.error("it waits", Math.ceil((deadline - performance.now()) / 1000), "s"), true),
+  });`;
+  const said = await runAndEnd(`emit("paid");`, urls, tellPatience);
+  assert.match(said, /ends with events unsent/);
+  assert.match(said, /it waits 9 s/); // the dial has taken the rest
 });
 
 const typesAt = (node: FakeNode): string[] => [...new Set(node.events.map((e) => e.type))];
