@@ -109,11 +109,7 @@ func (l *limiter) fit(view *cluster.View, large bool, now time.Duration) {
 			}
 		}
 	}
-	each := firstLimit
-	if large {
-		each *= 8
-	}
-	l.idle = min(max(minLimit, each*holders/max(hosts, 1)), firstLimit)
+	l.idle = max(minLimit, firstLimit*holders/max(hosts, 1))
 	if !l.crowded(now) {
 		l.size = max(l.size, l.idle)
 	}
@@ -198,13 +194,14 @@ func (l *limiter) tick(now time.Duration, waiting int, resting, roundTrip time.D
 	}
 }
 
-// yield is due after each tick, and is given the commits of a second. Under its ceiling a host's commits take a steady time, which late
+// yield is due after each tick, and is given the commits of a second and what gateways may add to a round trip, of which an operation has two.
+// Under its ceiling a host's commits take a steady time, which late
 // ones don't change. Cuts for those would make the batches smaller, and not the hiccups shorter. A host that hears nothing must still probe.
-func (l *limiter) yield(toBystanders bool, rate float64, now time.Duration) {
+func (l *limiter) yield(toBystanders bool, rate float64, relayed, now time.Duration) {
 	l.ceiling = math.MaxInt
 	if toBystanders && now-l.heardAt < overtakenAfter {
 		allowance := min(float64(l.idle/2), minLimit+rate*allowanceTime.Seconds())
-		l.ceiling = max(minLimit, int(rate*max(yieldingTime, l.quickest).Seconds()+allowance*l.weight))
+		l.ceiling = max(minLimit, int(rate*(max(yieldingTime, l.quickest)+2*relayed).Seconds()+allowance*l.weight))
 	}
 	l.size = min(l.size, l.ceiling)
 }

@@ -284,3 +284,15 @@ func TestALargeClustersLimitFallsOnlyForADelayThatStands(t *testing.T) {
 		}
 	}
 }
+
+// An operation has two round trips through gateways, however few are in flight. A ceiling that left those out would keep a backlog for good.
+func TestYieldingToBystandersHoldsNothingBackFromIdleHolders(t *testing.T) {
+	const leeway, operation = 20 * time.Millisecond, 45 * time.Millisecond
+	for _, rate := range []float64{1000, 10_000, 100_000} {
+		l := newLimiter()
+		l.idle, l.quickest = firstLimit, 10*time.Millisecond
+		if l.yield(true, rate, leeway, 0); float64(l.ceiling) < rate*operation.Seconds() {
+			t.Errorf("at %.0f commits a second, only %d may be in flight", rate, l.ceiling)
+		}
+	}
+}

@@ -28,5 +28,7 @@ func (h *Host) Pace() time.Duration {
 // commitTime is the median of late. Every timeout and rest of the host that depends on the cluster's speed follows it.
 func (h *Host) commitTime() time.Duration { return h.lateness.median }
 
-// resting is what long rests add to a slow commit. A lower limit would not shorten it.
-func (h *Host) resting() time.Duration { return restsInACommit * max(0, h.Pace()-fewNodesPace) }
+// resting is what long rests and gateways add to a slow commit. A lower limit would not shorten it.
+func (h *Host) resting() time.Duration {
+	return restsInACommit*max(0, h.Pace()-fewNodesPace) + 2*h.env.Leeway
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -160,5 +161,34 @@ func TestPassingStallsInALargeClusterLeaveAUsefulLimit(t *testing.T) {
 	s.await(time.Minute, "all are acknowledged", func() bool { return acked == sent })
 	if t.Log("the longest wait is", longest); longest > 2500*ms {
 		t.Error("the hosts fell behind")
+	}
+}
+
+// Each commit passes gateways on a slow network, among machines that stall, so a busy host needs hundreds in flight. The holders take no time for them, once their disks have caught up.
+func TestABacklogSlowsNoHostBesideIdleHolders(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	for _, backlog := range []int{300, 2000} {
+		t.Run(fmt.Sprint(backlog), func(t *testing.T) {
+			t.Parallel()
+			s := slowStage(t, 100, 20)
+			s.Net.Delay, s.Net.Jitter = 4*ms, 6*ms
+			s.Run(time.Second)
+			noise := trial{world: s.World, open: 1}
+			for _, n := range s.Nodes {
+				noise.steal(n, 0.12)
+			}
+			host := s.Nodes[99]
+			acked := s.flood("", []*Node{host}, backlog, math.MaxInt)
+			s.SyncTime = 300 * ms
+			s.Run(time.Second)
+			s.SyncTime = ms / 2
+			s.Run(2 * time.Second)
+			before := *acked
+			const operation = 60 * ms
+			if s.Run(10 * operation); *acked-before < 10*backlog {
+				t.Errorf("it commits %d events in %v", (*acked-before)/10, operation)
+			}
+		})
 	}
 }
