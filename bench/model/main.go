@@ -78,6 +78,7 @@ func main() {
 	flag.Float64Var(&f.connectionKiB, "connection", 22, "KiB of memory for a peer connection")
 	t.Skew = flag.Float64("skew", kestrel.Default().Skew, "how unevenly depots are busy; 0 makes them even")
 	flag.DurationVar(&t.RoundTrip, "round-trip", 0, "between nodes; 0 for a quick network")
+	flag.DurationVar(&t.Beat, "beat", 0, "if not the usual one; a negative one is none")
 	flag.IntVar(&t.Zones, "zones", 0, "0 to 3")
 	flag.DurationVar(&t.Apart, "apart", 0, "the round trip between the nearest two of three zones; with 70ms the others are 110 and 150 ms apart")
 	packet := flag.Duration("packet", 0, "if set, each node has one core, of which a packet takes this long each way, and inputs wait for it")
@@ -164,7 +165,7 @@ func printCounts(f *sim.Figures, holders int) {
 		for _, n := range stage.Buckets {
 			count += n
 		}
-		fmt.Printf(" %s %.0f ms;", [...]string{"its turn", "its monitor", "its commit"}[i], 1e3*stage.Sum.Seconds()/float64(count))
+		fmt.Printf(" %s %.1f ms;", [...]string{"its turn", "its monitor", "its commit"}[i], 1e3*stage.Sum.Seconds()/float64(count))
 	}
 	fmt.Println()
 	for i, nodes := range [][]sim.Counts{f.Loaded.Nodes[:holders], f.Loaded.Nodes[holders:]} {

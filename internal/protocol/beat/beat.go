@@ -59,9 +59,9 @@ const (
 
 // Beat is one node's. All its times are cluster times.
 type Beat struct {
-	period, leg, step time.Duration
-	ahead             time.Duration // of the clock that the beat goes by
-	distant, seated   bool
+	longest, period, leg, step time.Duration
+	ahead                      time.Duration // of the clock that the beat goes by
+	distant, seated            bool
 
 	trips      [2]time.Duration // the least in this window, and in the last
 	tripsUntil time.Duration
@@ -75,8 +75,8 @@ type Beat struct {
 	crowded                    bool
 }
 
-// New returns a beat of a period. With 0, nothing waits for one.
-func New(period time.Duration) Beat { return Beat{period: period} }
+// New returns a beat of at most a period. With 0, nothing waits for one.
+func New(period time.Duration) Beat { return Beat{longest: period, period: period} }
 
 // Step is how long one is. It is 0 if the nodes are too far apart for steps.
 func (b *Beat) Step() time.Duration { return b.step }
@@ -105,6 +105,9 @@ type Place struct {
 	RoundTrip, Ahead time.Duration
 	// Seated says that it keeps a log. One that does not has no part in most steps.
 	Seated bool
+	// Large says that the cluster is, and Stride is the time between bundles if the node's own frames go through gateways.
+	Large  bool
+	Stride time.Duration
 }
 
 // Tick is due every limits.Tick.
@@ -116,10 +119,29 @@ func (b *Beat) Tick(now time.Duration, p Place) {
 	b.trips[0] = min(b.trips[0], p.RoundTrip)
 	trip := min(b.trips[0], b.trips[1])
 	b.leg, b.distant = legWork+(trip*2/3).Truncate(grain), trip >= limits.Beat // its verdicts are slow enough
-	if b.step = min(b.leg, b.period/steps); b.leg > b.step+grain {
+	b.period = b.periodAt(p)
+	if b.step = min(b.leg, b.period/steps); b.leg > b.step+grain || p.Stride > 0 {
 		b.step = 0
 	}
 }
+
+// periodAt lets an event's wait give way to the rest of its verdict's. Among many machines on a real network, one of those
+// on its way is often late. Through gateways it has more legs too, but their bundles then do most of the beat's batching.
+func (b *Beat) periodAt(p Place) time.Duration {
+	period := b.longest
+	if p.Stride > 0 {
+		period = (max(period/4, limits.ShortestBeat) + p.Stride - 1).Truncate(p.Stride)
+	} else if p.Large && b.leg > legWork {
+		period = max(period/2, limits.ShortestBeat)
+	}
+	return min(period, b.longest)
+}
+
+// Longest is the period that it was given.
+func (b *Beat) Longest() time.Duration { return b.longest }
+
+// Leg is how long a frame's way and the work on it should take.
+func (b *Beat) Leg() time.Duration { return b.leg }
 
 // NoteInput counts a frame of the shards' protocol, or a batch of events.
 func (b *Beat) NoteInput(now time.Duration) {

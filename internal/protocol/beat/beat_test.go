@@ -18,7 +18,7 @@ func TestRandomUse(t *testing.T) {
 		upTo := func(most time.Duration) time.Duration { return time.Duration(r.Int64N(int64(most))) }
 		period := []time.Duration{0, limits.Beat, limits.ShortestBeat + upTo(limits.LongestBeat-limits.ShortestBeat)}[seed%3]
 		b, now, farthest := New(period), upTo(time.Hour), []time.Duration{ms, 4 * ms, 20 * ms, 150 * ms}[r.IntN(4)]
-		hurriedAt := -time.Hour
+		hurriedUntil, large, stride := -time.Hour, r.IntN(2) == 0, time.Duration(0)
 		for range 2000 {
 			began := now
 			switch now += upTo(2 * ms); r.IntN(200) {
@@ -26,9 +26,11 @@ func TestRandomUse(t *testing.T) {
 				now += upTo(time.Second)
 			case 1:
 				b.Hurry(now, Haste(r.IntN(3)))
-				hurriedAt = now
+				hurriedUntil = now + b.period
+			case 10:
+				stride = time.Duration(r.IntN(2)) * upTo(50*ms)
 			case 2, 3, 4, 5, 6, 7, 8, 9:
-				b.Tick(now, Place{farthest/2 + upTo(farthest), upTo(2*farthest) - farthest, r.IntN(2) == 0})
+				b.Tick(now, Place{farthest/2 + upTo(farthest), upTo(2*farthest) - farthest, r.IntN(2) == 0, large, stride})
 			default:
 				b.NoteInput(now)
 			}
@@ -37,9 +39,11 @@ func TestRandomUse(t *testing.T) {
 				stepped++
 			}
 			switch held := b.Admission(now, age) - now; {
+			case b.period > period || b.period < min(period, limits.ShortestBeat):
+				t.Fatalf("seed %d: a period of %v has become %v", seed, period, b.period)
 			case held < 0 || held > 0 && age+held > period+2*limits.BeatLead:
 				t.Fatalf("seed %d: an event of age %v is held for %v", seed, age, held)
-			case now < hurriedAt+period && (m.AppendAt > now || m.DeferredAt > now || m.SyncAt > now || p.Rest > now+leastStride):
+			case now < hurriedUntil && (m.AppendAt > now || m.DeferredAt > now || m.SyncAt > now || p.Rest > now+leastStride):
 				t.Fatalf("seed %d: a sender waits at %v, and the node has %+v and %+v", seed, now, m, p)
 			case p.Rest-now > max(2*b.step, period/looseStrides, limits.BeatLead+grain) || p.Due < p.Rest:
 				t.Fatalf("seed %d: with steps of %v the pause at %v is %+v", seed, b.step, now, p)
@@ -81,6 +85,22 @@ func TestStepsFollowTheShortestRecentRoundTrip(t *testing.T) {
 		}
 		if b.Step() != c.want {
 			t.Errorf("after %v with round trips of %v a step is %v, want %v", c.lasts, c.trip, b.Step(), c.want)
+		}
+	}
+}
+
+func TestThePeriodGivesWayToTheRestOfAVerdictsWait(t *testing.T) {
+	for p, want := range map[Place]time.Duration{
+		{RoundTrip: 2 * ms}:                                 40 * ms,
+		{RoundTrip: ms / 5, Large: true}:                    40 * ms,
+		{RoundTrip: 2 * ms, Large: true}:                    20 * ms,
+		{RoundTrip: 2 * ms, Large: true, Stride: 4 * ms}:    12 * ms,
+		{RoundTrip: 100 * ms, Large: true, Stride: 10 * ms}: 0,
+	} {
+		b := New(limits.Beat)
+		b.Tick(time.Minute, p)
+		if b.Tick(2*time.Minute, p); b.Period() != want {
+			t.Errorf("at %+v it is %v", p, b.Period())
 		}
 	}
 }

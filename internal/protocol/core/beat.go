@@ -82,6 +82,15 @@ func (c *Core) noteFrame() {
 	}
 }
 
+// tickBeat needs a meeting. A home keeps its steps while only a few of its peers are dense.
+func (c *Core) tickBeat() {
+	p := beat.Place{RoundTrip: c.env.RoundTrip, Ahead: c.control.Ahead(), Seated: c.seated(), Large: c.env.View != nil && c.env.IsLarge()}
+	if c.router.IsDense() || !p.Seated && c.router.Leeway() > 0 {
+		p.Stride = c.router.Stride()
+	}
+	c.beat.Tick(c.env.Now, p)
+}
+
 // keepBeat is due in each iteration, once it has its inputs.
 func (c *Core) keepBeat() {
 	if c.env.Beat = c.beat.At(c.env.Now); c.env.Now >= c.held.until || c.held.events >= mostHeld {
@@ -93,7 +102,7 @@ func (c *Core) keepBeat() {
 func (c *Core) heldSince() time.Duration {
 	since := c.env.Now
 	for _, b := range c.held.batches {
-		since = min(since, c.env.Now-(c.now-b.since)-b.Age-min(b.Events[0].Age, c.beat.Period()))
+		since = min(since, c.env.Now-(c.now-b.since)-b.Age-min(b.Events[0].Age, c.beat.Longest()))
 	}
 	return max(since, 1)
 }

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -62,6 +63,9 @@ func (r *Router) IsDense() bool {
 	}
 	return r.overlay.degree > 0 && r.env.Now < r.density.until
 }
+
+// Stride is the time between two bundles on a link.
+func (r *Router) Stride() time.Duration { return r.overlay.stride() }
 
 // Leeway is how much longer an answer may take because frames are forwarded.
 func (r *Router) Leeway() time.Duration {
@@ -153,17 +157,26 @@ func (r *Router) tell(l *link) {
 }
 
 // dispatchDue sends a link's bundle if its turn has come, and otherwise returns when that will be.
-// Each node's turns have a phase of their own, or a frame would wait a whole stride at each gateway.
 func (r *Router) dispatchDue(l *link) time.Duration {
 	now, stride := r.env.Now, r.overlay.stride()
 	if !l.urgent && stride > 0 && len(l.bundle) < fullBundle {
 		if now < l.nextTurn {
 			return l.nextTurn
 		}
-		const phases = 7
-		phase := stride * time.Duration(r.self.id%phases) / phases
-		l.nextTurn = (now + phase).Truncate(stride) - phase + stride
+		phase := r.ahead + r.legsBefore(l)*r.leg
+		l.nextTurn = (now - phase).Truncate(stride) + phase + stride
 	}
 	r.dispatch(l)
 	return replication.Never
+}
+
+// legsBefore is a link's place on the way: to a gateway, between two, or from one. Its turns come so many legs after the beat, just as its records do.
+func (r *Router) legsBefore(l *link) time.Duration {
+	switch {
+	case slices.Contains(r.self.gateways[:], l.id):
+		return 0
+	case slices.Contains(l.gateways[:], r.self.id):
+		return 2
+	}
+	return 1
 }

@@ -92,7 +92,7 @@ func (m *mesh) add(view *cluster.View, random *rand.Rand, deliver func(messages 
 			return nil
 		},
 	})
-	r.Tick()
+	r.Tick(0, 2*meshStep)
 	r.density.began, r.density.until = time.Hour, time.Hour // so it is dense, and has no cause to ping its gateways
 	r.density.since = time.Hour
 	m.routers = append(m.routers, r)

@@ -24,8 +24,11 @@ type overlay struct {
 	degree int
 }
 
-// stride is the mean time between two bundles on a link. So a gateway spends at most a core on its packets, and a host far less.
-func (o overlay) stride() time.Duration { return time.Duration(o.degree) * frameTime }
+// stride is the time between two bundles on a link. So a gateway spends at most a core on its packets, and a host far less.
+func (o overlay) stride() time.Duration {
+	const grain = 500 * time.Microsecond // so that few views change it
+	return (time.Duration(o.degree)*frameTime + grain/2).Truncate(grain)
+}
 
 // dealGateways gives each of n nodes its gateways. Those are up to 2√n holders, since these are the strong and lasting machines,
 // and a frame for one of them then takes only two legs. They are in the node's own zone if that has any, so a frame crosses
