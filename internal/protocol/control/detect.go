@@ -229,7 +229,7 @@ func (l *leader) onStatus(s status, itsTime time.Duration) {
 	l.changed = l.changed || p.strays.Sure != s.Strays.Sure || n.Strays && s.Strays.Shards == 0
 	p.usage, p.strays = s.Usage, s.Strays
 	p.restarting, p.waits, p.copyTime, p.patience = s.Restarting, s.Waits, s.Node.CopyTime, min(s.Patience, mostPatience)
-	p.pingAt = sent + beat
+	p.pingAt = l.nextBeat(sent)
 	if !n.Voter && n.Prompt() && len(l.state.Nodes) > smallCluster {
 		every := beatFor(len(l.state.Nodes))
 		p.pingAt = sent + every - (sent+time.Duration(n.ID)*beatPerNode)%every // spread over the period

@@ -145,7 +145,7 @@ func (c *Control) tickObserver() {
 			unheard = append(unheard, x.node.ID)
 		}
 		urgent := c.now-x.answered >= every+retry && (works || w.circle.isPair())
-		if c.now-x.beatAt >= every || urgent && c.now-x.beatAt >= retry || news && works {
+		if c.now >= c.nextBeat(x.beatAt)+every-beat || urgent && c.now-x.beatAt >= retry || news && works {
 			x.beatAt = c.now
 			c.askForBeat(x)
 		}

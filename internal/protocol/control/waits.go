@@ -25,16 +25,16 @@ type peerWait struct {
 
 // stopwatch gathers a node's waits.
 type stopwatch struct {
-	last, present waits
-	tickedAt      time.Duration
-	heldUp        bool // the last tick came late, so answers may be waiting unread
-	round         timer
+	last, present      waits
+	tickedAt, expected time.Duration
+	heldUp             bool // the last tick came late, so answers may be waiting unread
+	round              timer
 }
 
 func (s *stopwatch) tick(now time.Duration) {
 	var late time.Duration
 	if s.round.set {
-		late = now - s.tickedAt - tickEvery
+		late = now - max(s.tickedAt+tickEvery, s.expected)
 	}
 	s.tickedAt, s.heldUp, s.present.Tick = now, late > tickEvery/2, max(s.present.Tick, late)
 	if s.round.due(now, slowRound) {

@@ -15,7 +15,7 @@ import "rove.example/rove/internal/base/invariant"
 
 // checkIdle is due in each tick. A count that had leaked would hold the node's senders back for good.
 func (h *Host) checkIdle() {
-	if len(h.residents.busy)+h.queue.events == 0 {
+	if h.Rests() {
 		invariant.Check(h.env.Stats.EventsWaiting == 0 && h.env.Stats.EventsKept == 0, "each unanswered event is in a host's queue or in an operation")
 		invariant.Check(h.limiter.used == 0 && h.asking == 0, "only a host's operations hold places")
 	}

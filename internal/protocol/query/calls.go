@@ -116,6 +116,12 @@ func (c *Calls) LeadersChanged() {
 	}
 }
 
+// Rests reports whether no caller waits, but for new verdicts.
+func (c *Calls) Rests() bool {
+	return len(c.lookups)+len(c.barriers)+len(c.surveys)+len(c.frontiers)+len(c.errands.list)+len(c.drops.reports) == 0 &&
+		!slices.ContainsFunc(c.feeds, func(f *Feed) bool { return !f.Follow })
+}
+
 // Tick repeats questions, and gives up on old ones.
 func (c *Calls) Tick() {
 	now := c.env.Now

@@ -3,13 +3,14 @@ package shard
 import (
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/expiry"
 )
 
 const (
 	// lateTick is the time between two ticks that shows a node to be behind. Far more gets it declared down.
-	lateTick = 3 * env.TickEvery
+	lateTick = limits.LateTick
 	// fullShare is the number of steps between no background work and all that is allowed.
 	fullShare = 16
 	// maxMissed bounds the ticks whose work is made up for.

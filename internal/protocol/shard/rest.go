@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/invariant"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/replication"
 )
 
@@ -47,7 +47,7 @@ func (s *Set) woke(shard int) {
 // wakeDue begins a tick. While no control group leads, homes show by entries that they serve, so none rests.
 func (s *Set) wakeDue() {
 	now := s.env.Now
-	s.served += min(max(now-s.tickedAt, 0), 2*env.TickEvery) // a longer gap was no service
+	s.served += min(max(now-s.tickedAt, 0), limits.LateTick) // a longer gap was no service
 	if now < s.rollAt && now >= s.tickedAt && s.env.Clock.Led {
 		return
 	}
@@ -68,6 +68,9 @@ func (s *Set) letRest() {
 	})
 	s.listAwakeHomes()
 }
+
+// Rests reports whether no tick has work before the next roll or reminder.
+func (s *Set) Rests() bool { return len(s.awake)+len(s.surveys.waiting)+len(s.surveys.sums) == 0 }
 
 func (s *Set) listAwakeHomes() {
 	clear(s.awakeHomes)

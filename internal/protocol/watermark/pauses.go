@@ -1,6 +1,10 @@
 package watermark
 
-import "time"
+import (
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+)
 
 // readingTicks is for how many ticks a node must run to read what has gathered in its sockets.
 const readingTicks = 12
@@ -14,15 +18,17 @@ func (t *ticks) note(now time.Duration) {
 	t[0] = now
 }
 
-// readThrough is the start of the earliest recent gap, or else now. The slack for clocks covers the short ones.
+// readThrough is the start of the earliest recent gap, or else now. The slack for clocks covers a short one, or all but its excess.
 func (t *ticks) readThrough(now time.Duration) time.Duration {
 	through, next := now, now
 	for _, at := range t {
 		if at == 0 {
 			break
 		}
-		if next-at > clockDrift {
+		if gap := next - at; gap > limits.LateTick {
 			through = at
+		} else {
+			through = min(through, now-gap+clockDrift)
 		}
 		next = at
 	}

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/alarm"
+	"rove.example/rove/internal/base/limits"
 )
 
 const (
 	// The process notes that it runs at each tick of the node, or else after lateSign. A gap of over shortestStall is a stall.
-	lateSign, shortestStall = 60 * time.Millisecond, 100 * time.Millisecond
+	lateSign, shortestStall = limits.LateTick, 100 * time.Millisecond
 	// aftermath is how long after a stall a post can come that was held up by it, behind a TLS handshake or in a proxy's queue.
 	aftermath = time.Second
 	// stallMemory is longer than a post that has arrived waits to be read by a process that runs.

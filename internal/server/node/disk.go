@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	gaugeEvery = 250 * time.Millisecond
+	gaugeEvery = 500 * time.Millisecond
 	// On a full disk the WAL is kept to tightWAL, and what is deleted leaves the files within about tightErasures.
 	tightWAL, tightErasures = 8 << 20, 5 * time.Second
 )

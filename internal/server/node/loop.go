@@ -37,12 +37,17 @@ func (n *node) loop(ctx context.Context) error {
 	spare := runtime.GOMAXPROCS(0) >= processors && runtime.NumCPU() >= spareCores
 	waking := new(waking)
 	end := func(tick bool) error { return n.endIteration(tick, waking) }
-	return n.poller.Run(ctx, poll.Loop{Begin: begin, End: end, Tick: env.TickEvery, Dedicated: dedicated, Spare: spare, Pause: n.pause})
+	return n.poller.Run(ctx, poll.Loop{Begin: begin, End: end, Tick: env.TickEvery, Dedicated: dedicated, Spare: spare, Pause: n.pause, Doze: n.doze})
 }
 
 func (n *node) pause(began time.Time) (rest, due time.Duration) {
 	p, now := n.core.Peek().Pause(began.Sub(n.began)), time.Since(n.began)
 	return p.Rest - now, p.Due - now
+}
+
+func (n *node) doze() (wait time.Duration, dozes bool) {
+	until, dozes := n.core.Peek().Doze()
+	return until - time.Since(n.began), dozes
 }
 
 // send is silent once the disk has failed. A block that could not be read looks like no

@@ -3,6 +3,7 @@ package poll
 import (
 	"net"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -65,8 +66,9 @@ func Delivered(stream net.Conn, timeout time.Duration) (delivered bool) {
 
 // unacknowledgedOn is the number of bytes that the kernel has taken for a socket, and the other end has not.
 func unacknowledgedOn(fd int) int {
-	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // a broken connection has none
-	return bytes
+	var bytes int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&bytes))) // a broken connection has none
+	return int(bytes)
 }
 
 // BoundUnsent makes the kernel hold only about so many bytes that it can't send yet. A writer then waits

@@ -1,8 +1,7 @@
 package poll
 
 import (
-	"os"
-	"syscall"
+	"errors"
 	"time"
 	"unsafe"
 
@@ -11,12 +10,11 @@ import (
 
 // watcher is an epoll set.
 type watcher struct {
-	fd     int
-	file   *os.File // the set itself, for Go's own poller to watch
-	raw    syscall.RawConn
-	events [512]unix.EpollEvent
-	ready  []readiness
-	coarse bool // the kernel waits only for whole milliseconds, as before Linux 5.11
+	fd      int
+	parking *parking
+	events  [512]unix.EpollEvent
+	ready   []readiness
+	coarse  bool // the kernel waits only for whole milliseconds, as before Linux 5.11
 }
 
 func newWatcher() (*watcher, error) {
@@ -24,28 +22,19 @@ func newWatcher() (*watcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &watcher{fd: fd}, nil
+	parking, err := newParking(fd)
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	return &watcher{fd: fd, parking: parking}, nil
 }
 
 // descriptor is what another watcher can watch, to learn that this one has something ready.
 func (w *watcher) descriptor() int { return w.fd }
 
 func (w *watcher) close() {
-	if w.file != nil {
-		_ = w.file.Close()
-	} else {
-		_ = unix.Close(w.fd)
-	}
-}
-
-// share makes waits that are not dedicated park the goroutine, so that they hold no thread and no processor.
-func (w *watcher) share() (err error) {
-	if err := unix.SetNonblock(w.fd, true); err != nil {
-		return err
-	}
-	w.file = os.NewFile(uintptr(w.fd), "epoll")
-	w.raw, err = w.file.SyscallConn()
-	return err
+	w.parking.close()
+	_ = unix.Close(w.fd)
 }
 
 // rawWait does not tell the scheduler. An interrupted wait is an empty one.
@@ -65,16 +54,6 @@ func (w *watcher) rawWait(limit time.Duration) int {
 		return 0
 	}
 	return int(count)
-}
-
-func (w *watcher) park(limit time.Duration) (n int) {
-	// Each error means that the time is up.
-	_ = w.file.SetReadDeadline(time.Now().Add(limit))
-	_ = w.raw.Read(func(uintptr) bool {
-		n = w.rawWait(0)
-		return n > 0
-	})
-	return n
 }
 
 // set changes what fd is watched for. With no interest it is out of the set, where a hang-up would be reported for ever.
@@ -97,18 +76,15 @@ func (w *watcher) set(fd int, old, want interest) error {
 	return unix.EpollCtl(w.fd, op, fd, &event)
 }
 
+// wait keeps its processor if it is dedicated.
 func (w *watcher) wait(limit time.Duration, dedicated bool) []readiness {
-	var n int
-	switch {
-	case dedicated || limit == 0:
-		n = w.rawWait(limit)
-	case w.file != nil:
-		n = w.park(limit)
-	default:
-		n, _ = unix.EpollWait(w.fd, w.events[:], milliseconds(limit)) // an interrupted wait is an empty iteration
+	if !dedicated && limit > 0 {
+		w.parking.wait(limit)
+		limit = 0
 	}
+	n := w.rawWait(limit)
 	w.ready = w.ready[:0]
-	for _, e := range w.events[:max(n, 0)] {
+	for _, e := range w.events[:n] {
 		r := readiness{fd: int(e.Fd)}
 		if e.Events&^unix.EPOLLOUT != 0 {
 			r.interest |= readable

@@ -21,8 +21,6 @@ func (*watcher) descriptor() int { return -1 }
 
 func (*watcher) close() {}
 
-func (*watcher) share() error { return nil }
-
 func (w *watcher) set(fd int, _, want interest) error {
 	w.wanted[fd] = want
 	if want == 0 {

@@ -21,7 +21,7 @@ func patientStage(t *testing.T) *stage {
 // missBeat runs until a wave is over. The events that follow are deferrable, and too old to wait for another beat.
 func (s *stage) missBeat() {
 	s.Deferrable, s.Lingered, s.SyncTime = 1, 2*limits.Beat, 20*time.Microsecond
-	s.Run(2*limits.Beat + 13*ms - s.Nodes[0].Core.Now()%limits.Beat)
+	s.Run(2*limits.Beat + 13*ms - s.Nodes[0].clusterTime()%limits.Beat)
 }
 
 func (s *stage) wantAnswered(after time.Duration, want bool, answers ...*answer) {

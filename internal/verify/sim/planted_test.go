@@ -481,8 +481,8 @@ var bugs = []bug{
 	},
 	{
 		name: "woken-node-vouches-for-its-sockets", file: "protocol/watermark/pauses.go",
-		old:   "if next-at > clockDrift {",
-		with:  "if next-at > clockDrift && !PLANTED {",
+		old:   "if gap := next - at; gap > limits.LateTick {",
+		with:  "if gap := next - at; PLANTED {\n\t\t} else if gap > limits.LateTick {",
 		tests: []string{"TestADeadlineWaitsForAnAnswerInAPausedNodesSocket"},
 	},
 	{
