@@ -78,7 +78,7 @@ func (c *Client) emit(past []ID, hint uint32, entity, name, eventType string, at
 	}
 	place := c.keys.next(entity, key, past, c.now())
 	e.After = c.stamp(&e, place, past, room[:0])
-	c.emitted.Add(1)
+	emitted := c.emitted.Add(1)
 	encoded, kept := clientproto.AppendHead(head[:0], &e), false
 	if len(encoded)+len(e.Attrs) > event.MaxBytes {
 		c.drop(&e, tooLarge)
@@ -86,7 +86,7 @@ func (c *Client) emit(past []ID, hint uint32, entity, name, eventType string, at
 		c.drop(&e, overflow)
 	}
 	c.releaseLater(place.state)
-	c.drainer.Alert(eventType, c.ring.Used())
+	c.drainer.Alert(eventType, emitted-min(emitted, c.drops.count.Load()), c.ring.Used())
 	return Receipt{ID: place.ID, Dropped: !kept}
 }
 

@@ -45,13 +45,19 @@ func (c *Client) openRing(urls []*url.URL) (run func(context.Context)) {
 		stem = prefix + c.process
 	}
 	var fileErr error
-	c.ring, fileErr = ring.NewWriter(id, stem, int(min(c.noticeLimit(), 1<<30))+reportRoom)
 	own := &ownRing{Client: c, cursor: ring.Cursor{Salt: id.Salt}, greetings: make(chan struct{}, 1)}
+	lender := &lender{ownRing: own, made: make(chan struct{})}
+	defer close(lender.made)
+	c.ring, fileErr = ring.NewLender(id, stem, int(min(c.noticeLimit(), 1<<30))+reportRoom, lender.serve)
 	nodes := drain.NodesAt(urls, o.Token, o.TLS)
 	if len(urls) == 0 {
 		nodes = []drain.Node{{Name: "behind " + o.Spool, Dial: c.dialAgent}}
 	}
-	c.drainer = drain.New(own, drain.Config{Identity: id, Nodes: nodes, Memory: int(^uint(0) >> 1), Linger: o.Linger})
+	config := drain.Config{Identity: id, Nodes: nodes, Memory: int(^uint(0) >> 1), Linger: o.Linger}
+	if c.ring.InFile() && o.OnAck == nil {
+		config.Borrower = lender
+	}
+	c.drainer = drain.New(own, config)
 	return func(ctx context.Context) {
 		if err := errors.Join(placeErr, fileErr); err != nil && o.Spool != "" {
 			c.report(fmt.Errorf("the ring is in memory, so events can die with this process: %w", err))

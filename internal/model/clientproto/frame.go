@@ -93,7 +93,19 @@ const (
 	Delivered
 	RingRoll
 	RingTail
+	Borrow
+	Lend
 )
+
+// The first byte of a Problem frame.
+const (
+	ProblemDropped byte = iota + 1
+	ProblemRefused
+	ProblemConnection
+)
+
+// AppendLend appends a Lend frame.
+func AppendLend(b []byte, prompt bool) []byte { return AppendFrame(b, Lend, codec.Bool(nil, prompt)) }
 
 // FromNode reports whether only a node sends frames of this kind.
 func (k Kind) FromNode() bool {

@@ -220,13 +220,13 @@ func (s *session) Acked(event []byte) { s.line.Load().send(clientproto.AckedEven
 
 // Report implements drain.Ring.
 func (s *session) Report(err error) {
-	code, l := byte(3), s.line.Load()
+	code, l := clientproto.ProblemConnection, s.line.Load()
 	if errors.Is(err, drain.ErrDropped) {
-		code = 1
+		code = clientproto.ProblemDropped
 	} else if errors.Is(err, drain.ErrRefused) {
-		code = 2
+		code = clientproto.ProblemRefused
 	}
-	if l == nil && code != 3 {
+	if l == nil && code != clientproto.ProblemConnection {
 		s.report(err)
 	}
 	l.chat(clientproto.Problem, append([]byte{code}, err.Error()...))

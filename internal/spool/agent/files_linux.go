@@ -2,9 +2,11 @@ package agent
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net"
@@ -16,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/spool/ring"
 )
 
@@ -33,7 +36,7 @@ type ringFile struct {
 	*os.File
 	stem  string
 	owner uint32
-	// ownDrainer says that nobody else reads the file until its writer is known to be dead.
+	// ownDrainer says that nobody else reads the file, unless it is lent, until its writer is known to be dead.
 	ownDrainer bool
 }
 
@@ -142,11 +145,67 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// serveFile drains a ring until it is delivered and removed, or the agent stops. bell is as the watcher's addBell.
-func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ringFile, func()) (listen, stop func(), _ error)) error {
+// bells is as the watcher's addBell.
+type bells func(*ringFile, func()) (listen, stop func(), _ error)
+
+// attach has a session read a writer's own file.
+func (s *session) attach(f *ringFile, add bells) (stop func(), err error) {
+	s.file, s.stored = f, f
+	s.lead, s.sameBoot = ring.Lead(s.identity.Boot)
+	s.listen, stop, err = add(f, func() {
+		if current := s.current.Load(); current != nil {
+			current.drainer.Arm()
+		}
+	})
+	return stop, err
+}
+
+// borrow offers to drain the ring of a writer that has a drainer of its own, and does so from its word until the line ends.
+func (a *Agent) borrow(ctx context.Context, f *ringFile, id *ring.Identity, conn net.Conn, route Route, bell bells) {
+	l, s := &line{conn: conn}, a.newSession(id, nil, a.reporter(id.Process))
+	defer l.close(nil)
+	if _, refusal := route(id); refusal == nil {
+		l.send(clientproto.Borrow, nil)
+	}
+	kind, payload, err := clientproto.ReadLineFrame(conn, nil)
+	if err != nil || kind != clientproto.Lend {
+		return
+	}
+	h, err := ring.NewFile(f).Header()
+	if err == nil {
+		s.nodes, err = route(id)
+	}
+	if err != nil {
+		return
+	}
+	stopBell, err := s.attach(f, bell)
+	if err != nil {
+		return
+	}
+	defer stopBell()
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		_, _ = io.Copy(io.Discard, conn)
+	}()
+	s.borrowed, s.prompt = true, bytes.Equal(payload, []byte{1})
+	s.line.Store(l)
+	a.deliverFile(ctx, s, h, func() {})
+}
+
+// serveFile drains a ring until it is delivered and removed, or the agent stops.
+func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell bells) error {
 	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
-	if r := (&relay{identity: &h.Identity, route: route}); h.OwnDrainer && !f.follow(ctx, func(conn net.Conn) { r.serve(ctx, conn) }) {
+	r := &relay{identity: &h.Identity, route: route}
+	serveOwner := func(conn net.Conn) {
+		if h.Address == "" {
+			r.serve(ctx, conn)
+		} else {
+			a.borrow(ctx, f, &h.Identity, conn, route, bell)
+		}
+	}
+	if h.OwnDrainer && !f.follow(ctx, serveOwner) {
 		return nil
 	}
 	s := a.newSession(&h.Identity, nil, a.reporter(h.Process))
@@ -165,18 +224,11 @@ func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ri
 	if err != nil || f.removed() {
 		return err
 	}
-	s.file, s.stored = f, f
-	s.lead, s.sameBoot = ring.Lead(h.Boot)
-	listen, stopBell, err := bell(f, func() {
-		if current := s.current.Load(); current != nil {
-			current.drainer.Arm()
-		}
-	})
+	stopBell, err := s.attach(f, bell)
 	if err != nil {
 		return fmt.Errorf("watch it: %w", err)
 	}
 	defer stopBell()
-	s.listen = listen
 	var following sync.WaitGroup
 	delivered := a.deliverFile(ctx, s, h, func() {
 		following.Go(func() {

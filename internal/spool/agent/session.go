@@ -26,20 +26,21 @@ const (
 
 // session delivers the ring of another process, from its file, from what its pump sends, or from both.
 type session struct {
-	nodes    []drain.Node
-	beat     *clientproto.Metronome
-	identity ring.Identity
-	file     io.ReaderAt  // nil on a dialled line
-	stored   ring.Storage // nil unless it is the writer's own file
-	listen   func()       // has the next write to that wake the drainer
-	sameBoot bool         // this process has the clock of the records, but for the lead
-	lead     time.Duration
-	pumped   pumped
-	dead     atomic.Bool
-	line     atomic.Pointer[line]
-	current  atomic.Pointer[attempt]
-	report   func(error) // hears of problems while there is no line
-	searched func()      // hears that the writer has looked for dead neighbours
+	nodes            []drain.Node
+	beat             *clientproto.Metronome
+	identity         ring.Identity
+	file             io.ReaderAt  // nil on a dialled line
+	stored           ring.Storage // nil unless it is the writer's own file
+	listen           func()       // has the next write to that wake the drainer
+	sameBoot         bool         // this process has the clock of the records, but for the lead
+	lead             time.Duration
+	borrowed, prompt bool // its writer has a drainer of its own, which watches the stored progress
+	pumped           pumped
+	dead             atomic.Bool
+	line             atomic.Pointer[line]
+	current          atomic.Pointer[attempt]
+	report           func(error) // hears of problems while there is no line
+	searched         func()      // hears that the writer has looked for dead neighbours
 
 	mu sync.Mutex
 	conversation
@@ -80,7 +81,7 @@ func (s *session) start(ctx context.Context, h *ring.Header) (run func()) {
 		a.blocks = ring.NewFile(s.file)
 	}
 	s.pumped.consume(h.Progress.Free)
-	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit, Beat: s.beat})
+	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit, Beat: s.beat, Prompt: s.prompt})
 	s.mu.Lock()
 	s.current.Store(a)
 	a.drainer.Claim(s.claims)
@@ -236,7 +237,7 @@ func (a *attempt) Progressed() {
 	}
 	a.mu.Lock()
 	p := a.progress()
-	far := p.Free-a.storedFree >= a.step()
+	far := p.Free-a.storedFree >= a.step() || a.borrowed
 	if !far && a.storing == nil && a.stored != nil {
 		a.storing = time.AfterFunc(alarm.Together(storeWithin), a.store)
 	}

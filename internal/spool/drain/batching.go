@@ -82,10 +82,18 @@ type pace struct {
 	deciding  atomic.Pointer[clientproto.TypeSet]
 }
 
-// Alert has the drainer look in time at a new event of a type, with which so many bytes of the ring are in use.
-func (s *Drainer) Alert(eventType string, used uint64) {
-	switch p := &s.pace; {
-	case used > uint64(s.config.Buffer/hurryShare) && p.onBeat.CompareAndSwap(true, false): // its timer may be far off
+// Alert has the drainer look in time at a new event of a type, with which the ring has had so many, and has so many bytes in use.
+func (s *Drainer) Alert(eventType string, events, used uint64) {
+	switch p, filling := &s.pace, used > uint64(s.config.Buffer/hurryShare); {
+	case s.loan.state.Load() != kept:
+		slack := gathering
+		if p.deciding.Load().Has(eventType) {
+			slack = 0
+		}
+		if s.watch(events, slack); filling {
+			s.Wake()
+		}
+	case filling && p.onBeat.CompareAndSwap(true, false): // its timer may be far off
 		s.Wake()
 	case s.config.Linger > 0 && p.deciding.Load().Has(eventType) && s.now() >= time.Duration(p.nextCut.Load()):
 		p.nextCut.Store(int64(s.now() + s.config.Linger))
@@ -97,7 +105,9 @@ func (s *Drainer) Alert(eventType string, used uint64) {
 
 // Arm sees to it that the drainer looks at the ring. Setting its timer may have to wake a thread, which is a system call.
 func (s *Drainer) Arm() {
-	if !s.pace.armed.Load() && !s.pace.armed.Swap(true) {
+	if s.loan.state.Load() != kept {
+		s.watch(0, storeEvery+gathering)
+	} else if !s.pace.armed.Load() && !s.pace.armed.Swap(true) {
 		s.lookAfter(s.linger())
 	}
 }

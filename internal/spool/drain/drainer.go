@@ -89,6 +89,9 @@ type Config struct {
 	Linger time.Duration
 	// Beat, if set, is shared with the process's other drainers, so that one wake-up serves all.
 	Beat *clientproto.Metronome
+	// Borrower is optional. Prompt says that this drainer is one, whose lender waits for the answers to a batch that can decide something.
+	Borrower Borrower
+	Prompt   bool
 }
 
 // Stats counts what is not in a ring.Progress.
@@ -102,6 +105,7 @@ type Drainer struct {
 	timer   *time.Timer   // fires when the next batch is due
 	wakeup  chan struct{} // ends a sleep at once
 	pace    pace
+	loan    loan
 	beat    *clientproto.Metronome
 
 	resent, connects atomic.Uint64
@@ -295,6 +299,7 @@ func (s *Drainer) progressed() {
 
 // Progress says how far the drainer has come.
 func (s *Drainer) Progress() ring.Progress {
+	s.follow()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := &s.ledger

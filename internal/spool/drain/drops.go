@@ -132,13 +132,10 @@ func (s *Drainer) noteUnnamed(it *item) (key string) {
 
 // hidesDrop reports whether an event that resumes its key may follow a drop that the monitor can't name. Its writer knows only of its own.
 func (s *Drainer) hidesDrop(it *item) bool {
-	if s.config.From.Filtered {
-		return true
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.filtered == 0 {
-		return false
+	if s.config.From.Filtered || s.filtered == 0 {
+		return s.config.From.Filtered
 	}
 	e := it.event()
 	return s.unnamed.Has(dropfilter.MarkOf(e.Entity, e.Key))

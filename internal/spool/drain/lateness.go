@@ -62,6 +62,13 @@ func (t *answerTimes) limit() time.Duration {
 	return time.Duration(float64(limit) * max(t.stretch, 1))
 }
 
+// knownLimit is 0 until an answer has been timed.
+func (t *answerTimes) knownLimit() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Duration(float64(lateFactor*t.median) * max(t.stretch, 1))
+}
+
 // handedOver takes note that some answers were late.
 func (t *answerTimes) handedOver() {
 	t.mu.Lock()

@@ -105,6 +105,7 @@ func (l *link) run(ctx context.Context) (stream, error) {
 		}
 		s.sleep(l.ctx)
 	}
+	s.recall(false)
 	relief.close()
 	l.close()
 	if l.acknowledged {
@@ -178,7 +179,9 @@ func (l *link) write() error {
 	l.mu.Lock()
 	gap, patient := l.batchInterval.gap(), l.mayDefer()
 	l.mu.Unlock()
-	l.drainer.collect(gap, patient)
+	if !l.drainer.lends(l.index == 0 && !l.relieving, patient) {
+		l.drainer.collect(gap, patient)
+	}
 	buffer := buffers.Get().(*[]byte)
 	defer recycleBuffer(buffer)
 	for {
@@ -221,7 +224,8 @@ func (l *link) batch(b []byte) []byte {
 	b = l.appendHeard(l.appendName(b))
 	frame, clocked := -1, !l.conn.Ages // where the open Events frame starts
 	// Only a prompt answer shows that no second node is needed. The other events stay deferrable, in frames of their own.
-	marking, marked := len(s.config.Nodes) > 1 && l.mayDefer() || s.config.WantsAcks, false
+	all := s.config.WantsAcks || s.config.Prompt && l.mayDefer() && s.backlog.decides()
+	marking, marked := len(s.config.Nodes) > 1 && l.mayDefer() || all, false
 	for len(b) < batchBytes && l.inFlight < s.config.Window {
 		from := &s.backlog
 		if !s.stalled.empty() && stalledShare*len(l.stalledItems) < s.config.Window {
@@ -248,7 +252,7 @@ func (l *link) batch(b []byte) []byte {
 			if !clocked {
 				b, clocked = clientproto.AppendNumber(b, clientproto.Clock, uint64(time.Since(l.opened).Milliseconds())), true
 			}
-			if awaited := marking && (it.decides || s.config.WantsAcks); frame < 0 || awaited != marked {
+			if awaited := marking && (it.decides || all); frame < 0 || awaited != marked {
 				marked = awaited
 				if awaited {
 					b = clientproto.AppendFrame(b, clientproto.Awaited, nil)

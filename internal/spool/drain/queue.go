@@ -33,6 +33,15 @@ func (q *queue) pop() *item {
 	return it
 }
 
+// decides reports whether any of its items can.
+func (q *queue) decides() bool {
+	it := q.head
+	for it != nil && !it.decides {
+		it = it.next
+	}
+	return it != nil
+}
+
 // take empties the queue and returns what it held.
 func (q *queue) take() queue {
 	all := *q

@@ -126,6 +126,7 @@ func (s *Drainer) take(r *ring.Record, now, age time.Duration, dated bool) {
 	}
 	it.expiry = it.emitted + min(s.config.GiveUp, math.MaxInt64-max(it.emitted, 0))
 	it.inherited = s.config.Drained && it.emitted < 0
+	s.loan.date(it, s.beat.Period(), now)
 	s.open(it, r.At)
 }
 

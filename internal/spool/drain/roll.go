@@ -15,7 +15,11 @@ func (l *link) takeRoll(number uint64) {
 		l.mu.Lock()
 		l.rolls = append(l.rolls[:min(len(l.rolls), maxRolls-1)], roll{number, tail})
 		l.mu.Unlock()
-		s.Hurry(tail)
+		if s.loan.state.Load() == lent { // the borrower is called too
+			s.Wake()
+		} else {
+			s.Hurry(tail)
+		}
 	})
 }
 

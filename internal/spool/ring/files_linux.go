@@ -36,10 +36,11 @@ type files struct {
 	listener *net.UnixListener
 	open     context.Context
 	hangUp   context.CancelFunc
+	lineTo   func(*net.UnixConn)
 	offered  chan net.Conn // nil unless the writer wants its drainers' connections
 }
 
-func createFiles(id *Identity, stem string, slots int) (_ *files, err error) {
+func createFiles(id *Identity, stem string, slots int, lineTo func(*net.UnixConn)) (_ *files, err error) {
 	header, err := id.header()
 	if err != nil {
 		return nil, err
@@ -48,7 +49,7 @@ func createFiles(id *Identity, stem string, slots int) (_ *files, err error) {
 	if err := CheckDirectory(directory); err != nil {
 		return nil, err
 	}
-	f := &files{stem: stem, mode: 0o600}
+	f := &files{stem: stem, mode: 0o600, lineTo: lineTo}
 	if info, err := os.Stat(directory); err == nil && info.Mode()&fs.ModeSetgid != 0 {
 		f.mode = 0o660
 	}
@@ -131,9 +132,9 @@ func (f *files) mend() {
 }
 
 // serve keeps each connection until either end goes, by which a drainer learns of this process's death.
-func (f *files) serve(listener net.Listener) {
+func (f *files) serve(listener *net.UnixListener) {
 	for {
-		conn, err := listener.Accept()
+		conn, err := listener.AcceptUnix()
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
@@ -149,11 +150,19 @@ func (f *files) serve(listener net.Listener) {
 			go func() {
 				defer conn.Close()
 				defer context.AfterFunc(f.open, func() { conn.Close() })()
+				f.lineTo(conn)
 				_, _ = io.Copy(io.Discard, conn)
 			}()
 		}
 	}
 }
+
+func (f *files) ringBell() {
+	f.mapped[asleepAt] = 0
+	_, _ = f.file.WriteAt(awake, asleepAt) // a loan ends if its borrower sleeps on
+}
+
+var awake = []byte{0}
 
 func (f *files) hasRoom() bool {
 	var system syscall.Statfs_t

@@ -15,7 +15,9 @@ type files struct {
 	offered chan net.Conn
 }
 
-func createFiles(*Identity, string, int) (*files, error) { return nil, CheckDirectory("") }
+func createFiles(*Identity, string, int, func(*net.UnixConn)) (*files, error) {
+	return nil, CheckDirectory("")
+}
 
 // CheckDirectory refuses every directory.
 func CheckDirectory(string) error { return errors.New("only Linux keeps rings in files") }
@@ -23,6 +25,8 @@ func CheckDirectory(string) error { return errors.New("only Linux keeps rings in
 func (*files) grow() []byte { return nil }
 
 func (*files) mend() {}
+
+func (*files) ringBell() {}
 
 func (*files) close(bool) {}
 

@@ -19,7 +19,7 @@ const NoLimit = math.MaxInt64
 
 const mendEvery = 250 * time.Millisecond
 
-// Writer appends to a ring whose drainer is in the same process. It is safe for concurrent use.
+// Writer appends to a ring that has a drainer in the same process. It is safe for concurrent use.
 type Writer struct {
 	salt       uint32
 	tail, free atomic.Uint64
@@ -29,6 +29,7 @@ type Writer struct {
 	preparing  atomic.Bool
 	prepare    *time.Timer // runs Prepare on a goroutine of its own
 	mendAt     atomic.Int64
+	lent       atomic.Bool
 	mending    sync.Mutex // guards the socket, and comes before mu
 
 	mu       spin.Mutex
@@ -48,10 +49,15 @@ type block struct {
 
 // NewWriter makes a ring at a stem. If that is empty, or there is an error, the ring is in memory and works all the same.
 // The files grow to about size bytes at most.
-func NewWriter(id Identity, stem string, size int) (w *Writer, err error) {
+func NewWriter(id Identity, stem string, size int) (*Writer, error) {
+	return NewLender(id, stem, size, func(*net.UnixConn) {})
+}
+
+// NewLender is NewWriter, and has each connection to the socket of a ring with an address served on a goroutine of its own.
+func NewLender(id Identity, stem string, size int, serve func(*net.UnixConn)) (w *Writer, err error) {
 	w = &Writer{salt: id.Salt, blocks: make([]block, 0, 16)}
 	if stem != "" {
-		w.files, err = createFiles(&id, stem, size/blockBytes+2)
+		w.files, err = createFiles(&id, stem, size/blockBytes+2, serve)
 	}
 	w.prepare = time.AfterFunc(math.MaxInt64, w.Prepare)
 	w.Prepare()
@@ -60,6 +66,13 @@ func NewWriter(id Identity, stem string, size int) (w *Writer, err error) {
 
 // InFile reports whether the ring has a file.
 func (w *Writer) InFile() bool { return w.files != nil }
+
+// AllInFile reports whether another process can read every record.
+func (w *Writer) AllInFile() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.files != nil && w.inMemory == 0
+}
 
 // Callers gives the connections to the socket of a ring that has a drainer of its own and no address. It is nil for any other.
 func (w *Writer) Callers() <-chan net.Conn {
@@ -125,7 +138,10 @@ func (w *Writer) appendBody(limit uint64, a, b, c []byte) bool {
 	binary.LittleEndian.PutUint32(prefix[:], uint32(length))
 	binary.LittleEndian.PutUint32(prefix[4:], sum^w.salt^uint32(at))
 	w.store(at, prefix[:])
-	if w.tail.Store(end); w.lacksSlot() && !w.preparing.Swap(true) {
+	if w.tail.Store(end); w.files != nil && w.files.mapped[asleepAt] != 0 {
+		w.files.ringBell()
+	}
+	if w.lacksSlot() && !w.preparing.Swap(true) {
 		w.prepare.Reset(0)
 	}
 	return true
@@ -223,12 +239,26 @@ func (w *Writer) Read(p []byte, at uint64) int {
 	return copy(p, whole)
 }
 
+// SetLent says whether a drainer in another process stores its progress in the file.
+func (w *Writer) SetLent(lent bool) { w.lent.Store(lent) }
+
+// Stored returns that drainer's progress, if it is whole.
+func (w *Writer) Stored() (Progress, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.files == nil || w.closed {
+		return Progress{}, false
+	}
+	stored := [ProgressBytes]byte(w.files.mapped[drainedAt:])
+	return ParseProgress(stored[:])
+}
+
 // SetProgress stores the drainer's progress, and takes back the blocks that are free.
 func (w *Writer) SetProgress(p *Progress) {
 	if w.files != nil {
 		b := p.Encode()
 		at := drainedAt // the two places take turns, so that a kill tears only one
-		if w.files.turn = !w.files.turn; w.files.turn {
+		if w.files.turn = !w.files.turn; w.files.turn || w.lent.Load() {
 			at = pumpedAt
 		}
 		copy(w.files.mapped[at:], b[:])
