@@ -22,6 +22,11 @@ func (m *Metronome) Hear(payload []byte, now time.Duration) {
 			at -= later - later/driftSteps
 		}
 	}
+	m.Set(period, at)
+}
+
+// Set takes the period, or 0, and the time of one beat.
+func (m *Metronome) Set(period, at time.Duration) {
 	m.at.Store(int64(at))
 	m.period.Store(int64(period))
 }

@@ -12,7 +12,7 @@ import (
 	"rove.example/rove/internal/spool/agent"
 	"rove.example/rove/internal/spool/drain"
 	"rove.example/rove/internal/spool/ring"
-	"rove.example/rove/internal/sys/pair"
+	"rove.example/rove/internal/sys/poll"
 )
 
 var errUnproven = errors.New("its writer has no token that may emit (ROVE_TOKEN)")
@@ -75,20 +75,13 @@ func (s *Server) itself(token string) []drain.Node {
 		if err := standing.refusesEvents(); err != nil {
 			return nil, err
 		}
-		near, far, err := pair.New()
-		if err != nil {
-			return nil, err
-		}
-		if !s.options.Lasting.Admits(far) {
-			return nil, errors.Join(errCrowded, near.Close(), far.Close())
-		}
+		pipe := poll.NewPipe()
 		hello := s.hello(standing)
 		hello.Secret = standing.View.ContextSecret
-		if err := s.serveStream(&clientproto.Conn{Conn: near, Greeting: hello, Ages: true}, standing, token, true, true); err != nil {
-			far.Close()
+		if err := s.serveStream(&clientproto.Conn{Conn: pipe, Greeting: hello, Ages: true}, standing, token, true, false); err != nil {
 			return nil, err
 		}
-		return &clientproto.Conn{Conn: far, Reader: bufio.NewReaderSize(far, 1024), Greeting: hello, Clocks: true, Ages: true}, nil
+		return &clientproto.Conn{Conn: pipe, Reader: bufio.NewReaderSize(pipe, 1024), Greeting: hello, Clocks: true, Ages: true}, nil
 	}
 	return []drain.Node{{Name: "on this line", Dial: dial}}
 }

@@ -304,5 +304,6 @@ func (s *Server) Close() {
 // Tick is due at each of the node's, and is given the beat as in ingest.Server.SetBeat.
 func (s *Server) Tick(period time.Duration, at time.Time) {
 	s.ingest.SetBeat(period, at)
+	s.rings.SetBeat(period, at)
 	s.stalls.showLife()
 }

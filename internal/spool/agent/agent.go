@@ -39,7 +39,7 @@ type Agent struct {
 	ctx       context.Context
 	log       *slog.Logger
 	adoptions chan struct{}
-	beat      clientproto.Metronome
+	rounds    drain.Rounds
 	searches  searches
 
 	mu       sync.Mutex
@@ -50,6 +50,9 @@ type Agent struct {
 func New(ctx context.Context, log *slog.Logger) *Agent {
 	return &Agent{ctx: ctx, log: log, adoptions: make(chan struct{}, maxAdoptions), searches: searches{byName: map[string]*neighbourhood{}}, sessions: map[*session]bool{}}
 }
+
+// SetBeat is that of drain.Rounds.
+func (a *Agent) SetBeat(period time.Duration, at time.Time) { a.rounds.SetBeat(period, at) }
 
 // reporter returns what logs the problems that a ring's writer can't be told of.
 func (a *Agent) reporter(process string) func(error) {

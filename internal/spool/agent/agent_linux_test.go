@@ -21,7 +21,6 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/spool/agent"
 	"rove.example/rove/internal/spool/ring"
-	"rove.example/rove/internal/sys/pair"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -149,7 +148,7 @@ func TestADrainerFollowsNoLinkAndWaitsForNoPipe(t *testing.T) {
 
 // pump sends frames down a dialled line, and returns the kinds that come back until the line ends or one of them is the last.
 func pump(node *streamtest.Node, frames []byte, patience time.Duration, last clientproto.Kind) (kinds []clientproto.Kind) {
-	near, far, err := pair.New()
+	near, far, err := streamtest.Pair()
 	must(0, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan struct{})

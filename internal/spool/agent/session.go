@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/alarm"
-	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/spool/drain"
 	"rove.example/rove/internal/spool/ring"
 )
@@ -27,7 +26,7 @@ const (
 // session delivers the ring of another process, from its file, from what its pump sends, or from both.
 type session struct {
 	nodes            []drain.Node
-	beat             *clientproto.Metronome
+	rounds           *drain.Rounds
 	identity         ring.Identity
 	file             io.ReaderAt  // nil on a dialled line
 	stored           ring.Storage // nil unless it is the writer's own file
@@ -49,7 +48,7 @@ type session struct {
 }
 
 func (a *Agent) newSession(id *ring.Identity, nodes []drain.Node, report func(error)) *session {
-	s := &session{nodes: nodes, beat: &a.beat, identity: *id, report: report, searched: func() {}}
+	s := &session{nodes: nodes, rounds: &a.rounds, identity: *id, report: report, searched: func() {}}
 	s.nextQuestion = rand.Uint64N(1 << 48) // so that a reply to another drainer fits no question
 	return s
 }
@@ -81,7 +80,7 @@ func (s *session) start(ctx context.Context, h *ring.Header) (run func()) {
 		a.blocks = ring.NewFile(s.file)
 	}
 	s.pumped.consume(h.Progress.Free)
-	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit, Beat: s.beat, Prompt: s.prompt})
+	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit, Rounds: s.rounds, Prompt: s.prompt})
 	s.mu.Lock()
 	s.current.Store(a)
 	a.drainer.Claim(s.claims)
@@ -124,6 +123,7 @@ func (a *attempt) isOvertaken(read uint64) bool {
 // Look implements drain.Ring.
 func (a *attempt) Look() (time.Duration, bool) {
 	a.pumped.consume(a.cursor.At)
+	a.cursor.Look()
 	a.wasDead = a.dead.Load()
 	a.mu.Lock()
 	a.rolls, a.tails = append(a.rolls, a.tails...), nil

@@ -2,6 +2,7 @@ package drain
 
 import (
 	"fmt"
+	"io"
 	"time"
 
 	"rove.example/rove/internal/base/alarm"
@@ -15,62 +16,70 @@ type answered struct {
 	cause  string
 }
 
-// readAnswers runs until the stream fails.
-func (l *link) readAnswers() error {
-	var (
-		payload []byte
-		answers []clientproto.Answer
-		done    []answered
-	)
-	for {
-		kind, frame, err := clientproto.ReadFrame(l.conn.Reader, payload)
-		if err != nil {
-			return fmt.Errorf("read answers: %w", err)
-		}
-		payload = frame
-		switch kind {
-		case clientproto.Answers:
-		case clientproto.Deciding:
-			types, err := clientproto.ReadDeciding(payload)
-			if err != nil {
-				return fmt.Errorf("read the deciding types: %w", err)
-			}
-			l.drainer.pace.deciding.Store(types)
-			continue
-		case clientproto.Beat:
-			l.drainer.beat.Hear(payload, time.Since(alarm.Epoch))
-			continue
-		case clientproto.Questions:
-			if err := l.takeQuestions(payload); err != nil {
-				return err
-			}
-			continue
-		case clientproto.Roll:
-			number, err := clientproto.ReadNumber(payload)
-			if err != nil {
-				return fmt.Errorf("read a roll: %w", err)
-			}
-			l.takeRoll(number)
-			continue
-		case clientproto.Goodbye:
-			return fmt.Errorf("it ended the stream: %q", payload)
-		default:
-			return fmt.Errorf("it sent a frame of kind %d", kind)
-		}
-		if answers, err = clientproto.ReadAnswers(answers[:0], payload); err != nil {
-			return fmt.Errorf("read answers: %w", err)
-		}
-		done, err = l.match(answers, done[:0])
-		l.drainer.settle(done)
-		if err != nil {
-			return err
-		}
-		l.wakeWriter()
-		clear(done)
-		if cap(done) > 1024 {
-			done = nil
-		}
+// scratch is room for reading frames.
+type scratch struct {
+	payload []byte
+	answers []clientproto.Answer
+	done    []answered
+}
+
+// readAnswers runs until the link ends.
+func (l *link) readAnswers() {
+	if l.pipe != nil {
+		l.awaitAnswers()
+		return
 	}
+	var err error
+	for err == nil {
+		err = l.readFrame(l.conn.Reader)
+	}
+	l.end(err)
+}
+
+func (l *link) readFrame(from io.Reader) error {
+	kind, payload, err := clientproto.ReadFrame(from, l.payload)
+	if err != nil {
+		return fmt.Errorf("read answers: %w", err)
+	}
+	switch l.payload = payload; kind {
+	case clientproto.Answers:
+		return l.readResults(payload)
+	case clientproto.Deciding:
+		types, err := clientproto.ReadDeciding(payload)
+		if err != nil {
+			return fmt.Errorf("read the deciding types: %w", err)
+		}
+		l.drainer.pace.deciding.Store(types)
+	case clientproto.Beat:
+		l.drainer.beat.Hear(payload, time.Since(alarm.Epoch))
+	case clientproto.Questions:
+		return l.takeQuestions(payload)
+	case clientproto.Roll:
+		number, err := clientproto.ReadNumber(payload)
+		if err != nil {
+			return fmt.Errorf("read a roll: %w", err)
+		}
+		l.takeRoll(number)
+	case clientproto.Goodbye:
+		return fmt.Errorf("it ended the stream: %q", payload)
+	default:
+		return fmt.Errorf("it sent a frame of kind %d", kind)
+	}
+	return nil
+}
+
+func (l *link) readResults(payload []byte) (err error) {
+	if l.answers, err = clientproto.ReadAnswers(l.answers[:0], payload); err != nil {
+		return fmt.Errorf("read answers: %w", err)
+	}
+	l.done, err = l.match(l.answers, l.done[:0])
+	if l.drainer.settle(l.done); err == nil {
+		l.wakeWriter()
+	}
+	if clear(l.done); cap(l.done) > 1024 {
+		l.done = nil
+	}
+	return err
 }
 
 // match takes the answered items out of the window, and appends to done those that need no resending.

@@ -79,13 +79,14 @@ type pace struct {
 	nextCut   atomic.Int64 // and for an event that can decide something to cut the user's Linger short
 	onBeat    atomic.Bool  // nobody waits, and the node knows that
 	chime     atomic.Pointer[alarm.Alarm]
+	piped     atomic.Pointer[link]
 	deciding  atomic.Pointer[clientproto.TypeSet]
 }
 
 // Alert has the drainer look in time at a new event of a type, with which the ring has had so many, and has so many bytes in use.
 func (s *Drainer) Alert(eventType string, events, used uint64) {
 	switch p, filling := &s.pace, used > uint64(s.config.Buffer/hurryShare); {
-	case s.loan.state.Load() != kept:
+	case s.loan.lent.Load():
 		slack := gathering
 		if p.deciding.Load().Has(eventType) {
 			slack = 0
@@ -105,7 +106,7 @@ func (s *Drainer) Alert(eventType string, events, used uint64) {
 
 // Arm sees to it that the drainer looks at the ring. Setting its timer may have to wake a thread, which is a system call.
 func (s *Drainer) Arm() {
-	if s.loan.state.Load() != kept {
+	if s.loan.lent.Load() {
 		s.watch(0, storeEvery+gathering)
 	} else if !s.pace.armed.Load() && !s.pace.armed.Swap(true) {
 		s.lookAfter(s.linger())
@@ -113,24 +114,30 @@ func (s *Drainer) Arm() {
 }
 
 func (s *Drainer) lookAfter(wait time.Duration) {
-	if c := s.pace.chime.Load(); c != nil && s.pace.onBeat.Load() {
-		c.Set(wait)
-	} else {
+	switch chime, l := s.pace.chime.Load(), s.inRounds(); {
+	case chime != nil && s.pace.onBeat.Load():
+		chime.Set(wait)
+	case l != nil:
+		l.wanted.Store(true)
+		s.config.Rounds.list(l)
+	default:
 		s.timer.Reset(wait)
 	}
 }
 
 // keepBeat follows a look. A drainer with a process of its own gets a chime when it first goes on the beat.
 func (s *Drainer) keepBeat(onBeat bool) {
-	if onBeat && s.config.Beat == nil && s.pace.chime.Load() == nil {
+	if onBeat && s.config.Rounds == nil && s.pace.chime.Load() == nil {
 		s.pace.chime.Store(alarm.New(s.Wake))
 	}
 }
 
 // Wake has the drainer look now, whatever becomes of its timer.
-func (s *Drainer) Wake() {
+func (s *Drainer) Wake() { nudge(s.wakeup) }
+
+func nudge(sleeper chan<- struct{}) {
 	select {
-	case s.wakeup <- struct{}{}:
+	case sleeper <- struct{}{}:
 	default:
 	}
 }
@@ -165,7 +172,7 @@ func (s *Drainer) looksAgain(found int, gap time.Duration, onBeat bool) bool {
 		s.foundAt = s.now()
 	}
 	pays := s.pollCredit.again(found, gap) && (!onBeat || s.pace.chime.Load() == nil) // to set that wakes no thread
-	return s.config.Linger == 0 && (pays || onBeat && s.config.Beat != nil && s.now()-s.foundAt < sharedLooksFor)
+	return s.config.Linger == 0 && (pays || onBeat && s.config.Rounds != nil && s.now()-s.foundAt < sharedLooksFor)
 }
 
 // linger returns how long the first event of a batch waits.

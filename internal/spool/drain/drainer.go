@@ -87,8 +87,8 @@ type Config struct {
 	Memory int
 	// Linger is as the Go library's option.
 	Linger time.Duration
-	// Beat, if set, is shared with the process's other drainers, so that one wake-up serves all.
-	Beat *clientproto.Metronome
+	// Rounds, if set, is shared with the process's other drainers.
+	Rounds *Rounds
 	// Borrower is optional. Prompt says that this drainer is one, whose lender waits for the answers to a batch that can decide something.
 	Borrower Borrower
 	Prompt   bool
@@ -114,7 +114,7 @@ type Drainer struct {
 	stall            stall
 	answerTimes      answerTimes
 
-	// These belong to the goroutine in Run.
+	// These belong to the goroutine in Run, or to the one that looks in its place.
 	backlog     queue // read, and not on a link
 	stalled     queue // the same for items that a node did not answer in time, perhaps because of their keys
 	unread      bool  // the ring has more
@@ -156,7 +156,7 @@ func New(r Ring, config Config) *Drainer {
 	from := &config.From
 	s := &Drainer{
 		config: config, ring: r, started: time.Now(), timer: time.NewTimer(0), wakeup: make(chan struct{}, 1),
-		beat: cmp.Or(config.Beat, new(clientproto.Metronome)), timeout: minTimeout, returnAfter: minReturn, movingSince: -movePatience, lossy: from.Lossy,
+		beat: &cmp.Or(config.Rounds, new(Rounds)).beat, timeout: minTimeout, returnAfter: minReturn, movingSince: -movePatience, lossy: from.Lossy,
 		ledger: ledger{read: from.Free, counts: from.Freed, freed: from.Freed},
 		tally:  tally{counted: from.Freed.Dropped, uncounted: noPosition, counting: noPosition},
 	}

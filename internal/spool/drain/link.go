@@ -39,6 +39,9 @@ type link struct {
 	opened    time.Time
 	questions chan []clientproto.Question // nil until the first
 
+	piped
+	scratch
+
 	writing sync.Mutex
 	torn    bool // a write has failed within a frame
 
@@ -97,14 +100,19 @@ func (l *link) run(ctx context.Context) (stream, error) {
 	s.ring.Greeted(&l.conn.Greeting)
 	l.open(ctx)
 	relief := relief{drainer: s, own: l, index: l.index}
-	for l.ctx.Err() == nil {
-		to := relief.steer()
-		if err := to.write(); err != nil {
-			to.end(err)
-			continue
+	for ; l.ctx.Err() == nil; s.sleep(l.ctx) {
+		if l.pipe != nil {
+			l.pipe.AwaitRoom(l.ctx)
 		}
-		s.sleep(l.ctx)
+		l.looking.Lock()
+		l.look(relief.steer())
+		if l.looking.Unlock(); l.pipe != nil {
+			l.tryAnswers() // they may have waited for a round, which nobody does now
+		}
 	}
+	s.pace.piped.Store(nil)
+	l.looking.Lock() // a look in a round ends first
+	defer l.looking.Unlock()
 	s.recall(false)
 	relief.close()
 	l.close()
@@ -130,7 +138,11 @@ func (l *link) open(ctx context.Context) {
 		<-l.ctx.Done()
 		_ = l.conn.SetDeadline(time.Unix(1, 0))
 	})
-	l.tasks.Go(func() { l.end(l.readAnswers()) })
+	if pipe, ok := l.conn.Conn.(Pipe); ok && s.config.Rounds != nil && len(s.config.Nodes) == 1 {
+		l.pipe, l.come = pipe, make(chan struct{}, 1)
+		s.pace.piped.Store(l)
+	}
+	l.tasks.Go(l.readAnswers)
 }
 
 // close follows the link's end, and leaves what is unanswered in the backlog.
@@ -141,7 +153,7 @@ func (l *link) close() {
 	l.tasks.Wait()
 	l.alarm.Stop()
 	l.writing.Lock()
-	if l.torn {
+	if l.torn || l.pipe != nil && l.pipe.Put(clientproto.AppendFrame(nil, clientproto.Farewell, nil)) == nil {
 		l.conn.Close()
 	} else {
 		l.conn.HangUp()
@@ -225,6 +237,9 @@ func (l *link) batch(b []byte) []byte {
 	frame, clocked := -1, !l.conn.Ages // where the open Events frame starts
 	// Only a prompt answer shows that no second node is needed. The other events stay deferrable, in frames of their own.
 	all := s.config.WantsAcks || s.config.Prompt && l.mayDefer() && s.backlog.decides()
+	if all && l.pipe != nil && !s.backlog.empty() {
+		s.config.Rounds.awaited.Store(true)
+	}
 	marking, marked := len(s.config.Nodes) > 1 && l.mayDefer() || all, false
 	for len(b) < batchBytes && l.inFlight < s.config.Window {
 		from := &s.backlog
@@ -286,7 +301,11 @@ func (l *link) batch(b []byte) []byte {
 	}
 	if !l.watching && (l.inFlight > 0 || l.waiting) {
 		l.watching, l.progressed, l.stalled, l.headAge = true, false, 0, 0
-		l.watch.Reset(tick)
+		if l.pipe != nil {
+			l.watch.Reset(aboutATick())
+		} else {
+			l.watch.Reset(tick)
+		}
 	}
 	return b
 }
@@ -360,10 +379,13 @@ func (l *link) check() {
 	}
 	wait := tick
 	if l.stalled == 0 && l.headAge == 0 && l.later.empty() { // nothing counts against the node yet
-		wait = (alarm.Together(tick)+tick/2)%tick + tick/2
+		wait = aboutATick()
 	}
 	l.watch.Reset(wait)
 }
+
+// aboutATick is a wait that ends together with those of the process's other links.
+func aboutATick() time.Duration { return (alarm.Together(tick)+tick/2)%tick + tick/2 }
 
 // shouldLeave reports whether a new stream would do better. The caller holds mu.
 func (l *link) shouldLeave(now time.Duration) bool {

@@ -35,15 +35,8 @@ type Borrower interface {
 	Recall(from uint64)
 }
 
-// The states of a loan.
-const (
-	kept     int32 = iota
-	emptying       // the lender reads no more, and waits for its answers
-	lent
-)
-
 type loan struct {
-	state atomic.Int32
+	lent atomic.Bool
 
 	mu                spin.Mutex
 	marks             []mark
@@ -108,44 +101,38 @@ func (s *Drainer) lends(atHome, patient bool) bool {
 	if s.config.Borrower == nil {
 		return false
 	}
-	if l.state.Load() == kept {
+	if !l.lent.Load() {
 		if !atHome || !patient || !s.pace.onBeat.Load() || s.pace.chime.Load() == nil {
 			l.since = now
 		}
-		if now-l.since < max(l.calm, minCalm) || !s.config.Borrower.Ready() {
+		if now-l.since < max(l.calm, minCalm) || !s.config.Borrower.Ready() || !s.beginLoan(now) {
 			return false
 		}
-		s.beginLoan(now)
 	}
 	s.ring.Look()
 	s.ring.Progressed()
 	p, tail, whole := s.config.Borrower.Stored()
 	l.mu.Lock()
 	l.ringsAt = 0 // it may have rung for another cause
-	late, owed := s.review(&p, whole, s.now()), uint64(0)
-	for _, m := range l.marks {
-		owed = max(owed, m.events-min(m.events, p.Acked))
-	}
+	late := s.review(&p, whole, s.now())
+	many := whole && slices.ContainsFunc(l.marks, func(m mark) bool { return m.events > p.Acked+p.Conflicts+p.Dropped+deferrableItems })
 	l.mu.Unlock()
 	s.mu.Lock()
-	awaited, empty := s.wanted > s.ledger.read, len(s.ledger.entries) == 0 && s.settled() == s.ledger.read
-	filling := tail-s.ledger.free() > uint64(s.config.Buffer/hurryShare)
+	urgent := s.settled() < s.wanted || tail-s.ledger.free() > uint64(s.config.Buffer/hurryShare)
 	s.mu.Unlock()
-	switch {
-	case late || awaited || filling || s.unread || whole && owed > deferrableItems || !atHome || !s.config.Borrower.Ready():
+	if late || many || urgent || s.unread || !atHome || !s.config.Borrower.Ready() {
 		s.recall(late)
 		return false
-	case empty && l.state.CompareAndSwap(emptying, lent):
-		s.ring.Progressed()
-		s.config.Borrower.Lend(len(s.config.Nodes) > 1)
 	}
-	s.urgent = !empty
 	s.gatherOwn()
 	return true
 }
 
-// beginLoan reads the ring a last time, since only later records get marks.
-func (s *Drainer) beginLoan(now time.Duration) {
+// beginLoan reads the ring a last time, since only later records get marks. The lender sees to all that it has read, and the borrower repeats the open ones.
+func (s *Drainer) beginLoan(now time.Duration) (begun bool) {
+	if p := s.Progress(); p.Settled < p.Free { // some have moved
+		return false
+	}
 	l := &s.loan
 	l.mu.Lock()
 	l.marks, l.choresAt, l.patience = nil, now+choresEvery, minTimeout
@@ -154,16 +141,17 @@ func (s *Drainer) beginLoan(now time.Duration) {
 	}
 	l.mu.Unlock()
 	l.since = now
-	l.state.Store(emptying)
+	l.lent.Store(true)
+	s.config.Borrower.Lend(len(s.config.Nodes) > 1)
 	s.readRing()
-	s.Hurry(s.Progress().Read)
+	return true
 }
 
-// follow takes the borrower's progress for the lender's own.
+// follow takes the borrower's progress for the lender's own, once that has nothing open.
 func (s *Drainer) follow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.loan.state.Load() != lent {
+	if !s.loan.lent.Load() || len(s.ledger.entries) > 0 || s.settled() < s.ledger.read {
 		return
 	}
 	p, tail, whole := s.config.Borrower.Stored()
@@ -177,12 +165,12 @@ func (s *Drainer) follow() {
 // recall ends a loan, if there is one.
 func (s *Drainer) recall(late bool) {
 	l, now := &s.loan, s.now()
-	if l.state.Load() == kept {
+	if !l.lent.Load() {
 		return
 	}
 	s.follow()
 	s.mu.Lock()
-	l.state.Store(kept)
+	l.lent.Store(false)
 	from := s.ledger.read
 	s.mu.Unlock()
 	s.config.Borrower.Recall(from)

@@ -87,6 +87,9 @@ func (l *link) send(frames []byte) error {
 	if l.torn {
 		return net.ErrClosed
 	}
+	if l.pipe != nil {
+		return l.pipe.Put(frames)
+	}
 	n, err := l.conn.Write(frames)
 	l.torn = l.torn || err != nil && n > 0
 	return err

@@ -15,7 +15,7 @@ func (l *link) takeRoll(number uint64) {
 		l.mu.Lock()
 		l.rolls = append(l.rolls[:min(len(l.rolls), maxRolls-1)], roll{number, tail})
 		l.mu.Unlock()
-		if s.loan.state.Load() == lent { // the borrower is called too
+		if s.loan.lent.Load() { // the borrower is called too
 			s.Wake()
 		} else {
 			s.Hurry(tail)

@@ -57,12 +57,17 @@ type Cursor struct {
 	ahead []byte // what was read from there
 	room  []byte
 	found int // the bytes of the records since it last found none
+
+	looks, fresh bool // ahead was read since the last Look
 }
+
+// Look says that the records before now must be found. From the first on, Next may miss later ones, which spares it a read.
+func (c *Cursor) Look() { c.looks, c.fresh = true, false }
 
 // Next returns false if no whole record is there. The payload is valid until the next call.
 func (c *Cursor) Next(from Bytes) (Record, bool) {
 	size := c.check(c.ahead)
-	if size == 0 { // the writer may have got further since
+	if seen := c.fresh && len(c.ahead) >= max(Overhead, claimedSize(c.ahead)); size == 0 && !seen { // the writer may have got further since
 		c.fill(from, Overhead)
 		if claimed := claimedSize(c.ahead); claimed > len(c.ahead) {
 			c.fill(from, claimed)
@@ -97,7 +102,7 @@ func (c *Cursor) fill(from Bytes, least int) {
 		}
 		have += n
 	}
-	c.ahead = c.room[:have]
+	c.ahead, c.fresh = c.room[:have], c.looks
 }
 
 // claimedSize returns 0 if no record can begin with these bytes.

@@ -38,6 +38,7 @@ type Conn struct {
 	fd      int
 	ceiling fdlimit.Ceiling
 	secure  *tls.Conn
+	pipe    *Pipe // in place of a socket. fd is then only its key, and below 0
 
 	// These belong to the poller's goroutine.
 	ration    int
@@ -58,25 +59,22 @@ type Conn struct {
 	cause   error
 }
 
-// Adopt takes over a TCP connection, or a TLS one over a Socket. Only the Conn
+// Adopt takes over a TCP connection, a TLS one over a Socket, or the other end of a Pipe. Only the Conn
 // may be used afterwards. Nothing is read until Serve.
 func (p *Poller) Adopt(stream net.Conn) (*Conn, error) {
-	if end, ok := stream.(*net.UnixConn); ok {
-		return p.adopt(end, new(Socket), nil)
+	if len(p.team) > 0 {
+		p = p.team[p.adopted.Add(1)%uint32(len(p.team))]
+	}
+	if pipe, ok := stream.(*Pipe); ok {
+		pipe.join(&Conn{poller: p, pipe: pipe, fd: -int(p.pipes.Add(1)), ration: readBytes})
+		return pipe.near, nil
 	}
 	socket, secure, err := socketUnder(stream)
 	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	return p.adopt(socket, socket, secure)
-}
-
-func (p *Poller) adopt(from descriptor, socket *Socket, secure *tls.Conn) (_ *Conn, err error) {
-	if len(p.team) > 0 {
-		p = p.team[p.adopted.Add(1)%uint32(len(p.team))]
-	}
 	c := &Conn{poller: p, secure: secure, ceiling: socket.Ceiling, ration: readBytes}
-	if c.fd, err = detach(from, socket.Ceiling); err != nil {
+	if c.fd, err = detach(socket, socket.Ceiling); err != nil {
 		return nil, err
 	}
 	socket.conn = c
@@ -116,7 +114,7 @@ func (c *Conn) Serve(h Handler, alreadyRead []byte) {
 	}
 	if !c.poller.Post(begin) {
 		c.Close(nil)
-		_ = unix.Close(c.fd)
+		c.closeSocket()
 		go h.Closed(net.ErrClosed)
 	}
 }
@@ -156,6 +154,10 @@ func (c *Conn) update() {
 	c.mu.Unlock()
 	if closed {
 		c.finish()
+	} else if c.pipe != nil {
+		if c.watched = want; !c.paused {
+			c.pipe.watch()
+		}
 	} else if err := c.poller.watch.set(c.fd, c.watched, want); err != nil {
 		c.Close(err)
 	} else {
@@ -178,15 +180,22 @@ func (c *Conn) ready(now interest) {
 	if c.secure == nil && len(c.unused) <= aheadBytes {
 		ahead = copy(raw, c.unused)
 	}
-	switch n, err := readSocket(c.fd, raw[ahead:][:c.ration]); {
+	switch n, err := c.read(raw[ahead:][:c.ration]); {
 	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR):
 	case err != nil || n == 0:
 		c.end(cmp.Or(err, io.EOF))
 	default:
-		c.poller.acks.noteRead(c, c.poller.iteratedAt)
 		c.unused = c.unused[ahead:]
 		c.take(raw[:ahead+n])
 	}
+}
+
+func (c *Conn) read(b []byte) (int, error) {
+	if c.pipe != nil {
+		return c.pipe.read(b)
+	}
+	c.poller.acks.noteRead(c, c.poller.iteratedAt)
+	return readSocket(c.fd, b)
 }
 
 // take passes newly read bytes to the handler, and keeps what it leaves.
@@ -286,9 +295,19 @@ func (c *Conn) close(cause error) {
 
 // finish runs on the poller's goroutine, once cause is set and so nothing writes any more.
 func (c *Conn) finish() {
-	_ = c.poller.watch.set(c.fd, c.watched, 0)
+	if c.pipe == nil {
+		_ = c.poller.watch.set(c.fd, c.watched, 0)
+	}
 	delete(c.poller.conns, c.fd)
-	_ = unix.Close(c.fd)
+	c.closeSocket()
 	c.finished, c.watched, c.unused = true, 0, nil
 	c.handler.Closed(c.cause)
+}
+
+func (c *Conn) closeSocket() {
+	if c.pipe != nil {
+		_ = c.pipe.Close()
+	} else {
+		_ = unix.Close(c.fd)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -116,15 +115,9 @@ func socketUnder(stream net.Conn) (*Socket, *tls.Conn, error) {
 	return nil, nil, errors.New("a poller takes only TCP, or TLS over its own Socket")
 }
 
-// descriptor is a connection that shows its own.
-type descriptor interface {
-	syscall.Conn
-	io.Closer
-}
-
 // detach moves a connection to a descriptor that Go's own poller does not watch. That is no higher
 // than the old one, unless something else takes its number first, since the ceilings go by numbers.
-func detach(s descriptor, ceiling fdlimit.Ceiling) (fd int, err error) {
+func detach(s *Socket, ceiling fdlimit.Ceiling) (fd int, err error) {
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return 0, errors.Join(err, s.Close())

@@ -65,6 +65,9 @@ func (c *Conn) Undelivered() int {
 }
 
 func (c *Conn) waiting() int {
+	if c.pipe != nil {
+		return c.pipe.unread()
+	}
 	if c.unsent == nil {
 		return 0
 	}
@@ -92,7 +95,7 @@ func (c *Conn) flush() {
 	if c.stuck || c.unsent == nil || c.cause != nil {
 		return
 	}
-	n, err := writeSocket(c.fd, (*c.unsent)[c.sentTo:])
+	n, err := c.write((*c.unsent)[c.sentTo:])
 	c.sentTo += max(n, 0)
 	switch {
 	case err != nil && !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR):
@@ -104,6 +107,14 @@ func (c *Conn) flush() {
 		giveBack(c.unsent)
 		c.unsent, c.sentTo = nil, 0
 	}
+}
+
+func (c *Conn) write(b []byte) (int, error) {
+	if c.pipe == nil {
+		return writeSocket(c.fd, b)
+	}
+	c.pipe.write(b)
+	return len(b), nil
 }
 
 // maxPooledBytes has room for a full frame between nodes, with its encryption.

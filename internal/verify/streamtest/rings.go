@@ -12,7 +12,6 @@ import (
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/spool/agent"
 	"rove.example/rove/internal/spool/drain"
-	"rove.example/rove/internal/sys/pair"
 	_ "rove.example/rove/internal/verify/nospool" // keeps rings in memory
 )
 
@@ -49,7 +48,7 @@ func (n *Node) Itself() []drain.Node {
 		if n.down {
 			return nil, errDown
 		}
-		near, far, err := pair.New()
+		near, far, err := Pair()
 		if err != nil {
 			return nil, err
 		}

@@ -1,5 +1,4 @@
-// Package pair makes a connection within one process.
-package pair
+package streamtest
 
 import (
 	"errors"
@@ -8,8 +7,8 @@ import (
 	"syscall"
 )
 
-// New returns the two ends of a pair of Unix sockets.
-func New() (a, b *net.UnixConn, _ error) {
+// Pair returns the two ends of a pair of Unix sockets.
+func Pair() (a, b *net.UnixConn, _ error) {
 	syscall.ForkLock.RLock()
 	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
 	if err == nil {
