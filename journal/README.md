@@ -114,7 +114,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [seals](seals.md) | A row in the transaction ties SQL events to their flow. | current |
 | [doubts-that-now-settle](doubts-that-now-settle.md) | Which lost edges the clients now doubt, and which have no safe default. | current |
 | [edges-that-no-design-can-see](edges-that-no-design-can-see.md) | Three lost edges that stay, and doubt raised by the callee, which lost. | partly superseded by [replaced-answers-guessed-by-route](bugs/replaced-answers-guessed-by-route.md) |
-| [libraries-at-low-rates](libraries-at-low-rates.md) | What an event costs a quiet process in each language, and why most miss their aim. | current |
+| [libraries-at-low-rates](libraries-at-low-rates.md) | What an event costs a quiet process in each language, and why most miss their aim. | Go superseded by [lending-a-ring](lending-a-ring.md) |
+| [lending-a-ring](lending-a-ring.md) | How a Go program emits with no wake-up, and a node reads its rings once in a beat. | current |
 | [limits-at-the-edge](limits-at-the-edge.md) | Three wrong verdicts that no system avoids, and seven that only seemed so. | current |
 | [rings-in-three-languages](rings-in-three-languages.md) | How Python, Node.js and Java write rings, what they kept for programs with no drainer, and what an emit costs. | current |
 | [pools-of-processes](pools-of-processes.md) | How a flow passes between Python's processes. | partly superseded by [last-events-at-sigterm](last-events-at-sigterm.md) |

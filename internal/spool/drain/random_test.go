@@ -22,6 +22,8 @@ type process struct {
 	identity ring.Identity
 	ring     *ring.Writer
 	node     *streamtest.Node
+	nodes    []drain.Node
+	rounds   *drain.Rounds
 	moves    atomic.Int64
 
 	mu      sync.Mutex
@@ -72,7 +74,7 @@ func (p *process) restart() {
 		p.kill()
 	}
 	l := &life{process: p, cursor: ring.Cursor{At: p.stored.Free, Salt: p.identity.Salt}}
-	l.Drainer = drain.New(l, drain.Config{Identity: p.identity, From: p.stored, Drained: true, Nodes: p.node.Itself(), Memory: 64 << 20})
+	l.Drainer = drain.New(l, drain.Config{Identity: p.identity, From: p.stored, Drained: true, Nodes: p.nodes, Memory: 64 << 20, Rounds: p.rounds})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { l.Run(ctx) })
@@ -94,6 +96,7 @@ func (p *process) settled() uint64 {
 func newProcess(t *testing.T, buffer int) *process {
 	p := &process{identity: ring.Identity{Process: "shop.p", Buffer: buffer, Window: 256, GiveUp: time.Hour}, node: streamtest.Start(t, 1)}
 	p.ring, _ = ring.NewWriter(p.identity, "", 0)
+	p.nodes = p.node.Itself()
 	p.restart()
 	t.Cleanup(func() { p.kill() })
 	return p
@@ -123,7 +126,7 @@ type emitted struct {
 // However drainers die, streams break and keys stall, the cluster gets every record or the news of its drop.
 // It gets an event that resumes a key only after the key's earlier ones, unless that event is unsure. No position is settled too soon.
 func TestEveryRecordOutlivesItsDrainers(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed)
@@ -134,6 +137,10 @@ func TestEveryRecordOutlivesItsDrainers(t *testing.T) {
 func runRandomFaults(t *testing.T, seed uint64) {
 	const buffer = 32 << 10
 	p, random, answers := newProcess(t, buffer), rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
+	if seed >= 6 {
+		p.nodes, p.rounds, seed = piped(t, p.node), new(drain.Rounds), seed-5
+		p.restart()
+	}
 	var (
 		mu       sync.Mutex
 		history  = map[string][]event.ID{}
