@@ -33,7 +33,7 @@ type NodeCmd struct {
 	RetainIdle     time.Duration `default:"720h" help:"How long any other monitor is kept after its last event."`
 	Beat           time.Duration `default:"${default_beat}" help:"How long an event may wait for others, unless its sender waits too. A longer beat costs less, and 0 turns it off. Give all nodes the same."`
 	Lanes          int           `placeholder:"N" help:"How many cores may work on monitors at once. By default it is half of them up to 4, and then a fifth of them up to 8."`
-	Memory         byteSize      `placeholder:"SIZE" help:"The memory that it sizes its caches for: 256MiB, or 128MiB with --no-shards. More makes events for sleeping monitors cheaper."`
+	Memory         byteSize      `placeholder:"SIZE" help:"The memory that it sizes its caches for: 256MiB, or 64MiB with --no-shards. More makes events for sleeping monitors cheaper."`
 	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
 	Spool          string        `env:"ROVE_SPOOL" placeholder:"DIR" help:"One more directory whose rings it drains. With off it drains none."`
 
@@ -65,7 +65,7 @@ func (*NodeCmd) Help() string {
 
 func (c *NodeCmd) budget() memory.Budget {
 	if c.NoShards {
-		return cmp.Or(memory.Budget(c.Memory), memory.Default)
+		return cmp.Or(memory.Budget(c.Memory), memory.Hosting)
 	}
 	return cmp.Or(memory.Budget(c.Memory), memory.Holding)
 }

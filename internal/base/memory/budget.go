@@ -16,11 +16,12 @@ import "cmp"
 // Budget is the memory that a node may use, in bytes. Zero stands for Default.
 type Budget int64
 
-// The usual budgets of a node with shards and of one with none, and the smallest.
+// A node with shards usually has Holding, and at least Least. One with none needs no rows or tables, and has Hosting or more.
 const (
 	Holding Budget = 256 << 20
 	Default Budget = 128 << 20
 	Least   Budget = 96 << 20
+	Hosting Budget = 64 << 20
 )
 
 // share is so many MiB at Default, and a percentage of all that is above it. Below, it shrinks to half at Least.

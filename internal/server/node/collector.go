@@ -16,7 +16,7 @@ const leastGCPercent, mostGCPercent = 15, 400
 // Each collection also empties the pools of buffers, so frequent ones make most of the garbage themselves.
 const usualGap, shortestGap = time.Second, 200 * time.Millisecond
 
-// That room is at most quickGarbage, or scannedTimes what a collection has to scan. So a backlog, which is more to scan,
+// That room is at most quickGarbage, or less for a small host, or scannedTimes what a collection has to scan. So a backlog, which is more to scan,
 // makes collections rarer, and never makes an event dearer. See journal/one-budget-for-the-background.md.
 const quickGarbage, scannedTimes = 36 << 20, 2
 
@@ -46,7 +46,7 @@ func paceCollector(last collection) {
 	next := collection{at: time.Now(), budget: last.budget, shedAt: last.shedAt}
 	h, gap := measureHeap(), next.at.Sub(last.at)
 	next.allocated = h.allocated
-	h.allocated -= last.allocated
+	h.allocated, h.spared = h.allocated-last.allocated, max(0, memory.Least.Bytes()-last.budget.Bytes())*3/4
 	garbage := max(last.budget.Garbage(), h.garbageOf(usualGap, gap))
 	debug.SetGCPercent(min(max(100*garbage/(h.live+1), leastGCPercent), mostGCPercent))
 	room := last.budget.Bytes() - overshoot - residentProgram()
@@ -63,11 +63,12 @@ type heap struct {
 	live, scanned int
 	besides       int // what the runtime needs besides any objects
 	allocated     int
+	spared        int // of quickGarbage. What stays of a burst, such as compiled rules, pins all the pages that the burst has spread over
 }
 
 // garbageOf returns that of some time, if all was allocated in the gap between two collections.
 func (h heap) garbageOf(length, gap time.Duration) int {
-	return int(min(float64(h.allocated)*float64(length)/float64(max(gap, 1)), float64(max(quickGarbage, scannedTimes*h.scanned))))
+	return int(min(float64(h.allocated)*float64(length)/float64(max(gap, 1)), float64(max(quickGarbage-h.spared, scannedTimes*h.scanned))))
 }
 
 // leastRoom is how far the limit must be above what is live.

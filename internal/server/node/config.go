@@ -110,8 +110,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--beat must be 0, or from %v to %v", limits.ShortestBeat, limits.LongestBeat)
 	case c.PendingTimeout < 0 || c.Retain < 0 || c.RetainIdle < 0:
 		return errors.New("--pending-timeout, --retain and --retain-idle must be positive")
-	case c.Memory != 0 && c.Memory < memory.Least:
-		return fmt.Errorf("--memory must be at least %dMiB", memory.Least>>20)
+	case c.Memory != 0 && c.Memory < memory.Least && (!c.NoShards || c.Memory < memory.Hosting):
+		return fmt.Errorf("--memory must be at least %dMiB, or %dMiB with --no-shards", memory.Least>>20, memory.Hosting>>20)
 	case c.NoShards && slices.Contains(c.Seeds, c.Advertise):
 		return errors.New("a founding node must hold shards: drop --no-shards, or take it out of --seeds")
 	}

@@ -45,7 +45,9 @@ func TuneRuntime(budget memory.Budget) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(processors)
 	}
-	askForHugePages(budget)
+	if budget >= memory.Least { // a smaller heap gains little by them, and could not give its gaps back
+		askForHugePages(budget)
+	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		paceCollector(collection{budget: budget})
 	}
