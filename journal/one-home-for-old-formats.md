@@ -45,6 +45,11 @@ The same data in format 5 served after 1.5 s, since nothing is migrated. Nodes t
 We wrote 130 disks with the five releases under load, kills, pauses, emptied disks and a recovery. `rove salvage` printed the same bytes for each with the old readers and the new. Six of them held no monitor.
 They have every record of format 1 but `States`, whose conversion of two lines no test reaches. One disk of each release is kept for `TestSalvageReadsADiskOfEveryRelease`.
 
+### Room
+
+The check first asked for twice the store, which was a guess. A store that `bb9736ec` had filled with 1.2 million keys had 159 MiB of tables and 41 of WAL and hot entries. Its new tables took 136 MiB, and the new store 177 in all.
+So the check now counts Pebble's files once, and asks that store for 241 MiB in place of 400. Less than one copy would mean deleting Pebble's files on the way, and then the old release could not have its disk back.
+
 ## What it deleted
 
 | lines of Go without tests | added | deleted |

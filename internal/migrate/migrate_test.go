@@ -217,6 +217,16 @@ func TestADiskWithNoRoomStaysAsItWas(t *testing.T) {
 	}
 }
 
+func TestPebblesTablesNeedTheirRoomOnce(t *testing.T) {
+	m := &Migration{Options: Options{fs: smallDisk{}}}
+	if err := m.checkRoom(map[string]uint64{"tables/1.sst": 2 << 20, "tables/2.rows": 1 << 30, "journal/1.log": 1 << 19}); err != nil {
+		t.Error(err)
+	}
+	if err := m.checkRoom(map[string]uint64{"tables/1.sst": 2 << 20, "journal/1.log": 1 << 20}); !errors.Is(err, ErrNoRoom) {
+		t.Errorf("with too little room for the WAL, got %v", err)
+	}
+}
+
 func TestAMigrationThatIsNotCommittedLeavesNothing(t *testing.T) {
 	mem := released("bb9736ec", 1)
 	old, m := oldFiles(mem), must(prepare(mem))

@@ -86,11 +86,15 @@ func (m *Migration) carryOver(path string) error {
 	}
 }
 
-// checkRoom counts on all that is not shared being written twice, as the WAL and the hot entries are. Pebble's rows take less than that.
+// checkRoom counts on the WAL and the hot entries being written twice, and on Pebble's rows taking no more room than they did.
+// If they do take more, the migration fails as it runs out, and leaves the disk as it was.
 func (m *Migration) checkRoom(files map[string]uint64) error {
 	var needed uint64
 	for path, size := range files {
-		if !neverChanges(path) {
+		switch {
+		case isPebbles(path):
+			needed += size
+		case !neverChanges(path):
 			needed += 2 * size
 		}
 	}
