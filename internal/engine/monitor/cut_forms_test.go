@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
@@ -33,6 +34,28 @@ func TestRulesThatWaitAreJudgedExactlyOnALongFlow(t *testing.T) {
 		got, _ := shownOf(t, r, cuts, history, func(v verdict.Verdict) bool { return v.Rule != verdict.Monitor })
 		if !slices.Equal(got, []string{"r0 s:1 " + want[0], "r0 s:299 " + want[1]}) {
 			t.Errorf("%s gives %q, and should give %q", spec, got, want)
+		}
+	}
+}
+
+// The answer is emitted a minute after its trigger, and overtakes it. Cuts then give it other numbers.
+func TestALateAnswerThatOvertakesItsTriggerStaysLateThroughCuts(t *testing.T) {
+	t.Parallel()
+	for between := range 40 {
+		l := newLive(t, document("when: t; expect: a; order: any; within: 10s", "when: u; require: b -> not c"))
+		l.pieces.cuts = CutSizes{Recent: 8, Idle: 4, Facts: 100, Open: 100}
+		trigger, answer := newEvent("slow", 1, "t", ""), newEvent("quick", 1, "a", "")
+		trigger.Emitted, l.now = l.now, l.now+time.Minute
+		answer.Emitted = l.now
+		for seq := 1; seq <= 20+between; seq++ {
+			if l.fold(newEvent("busy", seq, "bc"[seq%2:][:1], "")); seq == 20 {
+				l.fold(answer)
+			}
+		}
+		l.fold(trigger)
+		l.pass(time.Minute)
+		if got := settledOutcomes(l.verdicts); !slices.Equal(got, []string{"r0 slow:1 overdue"}) {
+			t.Errorf("with %d events between them, got %q", between, got)
 		}
 	}
 }

@@ -212,6 +212,13 @@ func (r *renumbering) renumberSources() {
 }
 
 func (r *renumbering) renumberFacts() {
+	kept := r.history.facts[:0]
+	for f, fact := range r.history.facts {
+		if r.plan.NewFact(f) != none {
+			kept = append(kept, fact)
+		}
+	}
+	r.history.facts = kept
 	r.doubts.renumber(r.plan.NewStandIn, r.newPlace)
 	for i := range r.instances.groups {
 		if g := &r.instances.groups[i]; g.fact != none {
