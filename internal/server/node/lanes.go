@@ -2,56 +2,80 @@ package node
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/sys/bell"
 )
 
-// runner is a core.Runner with a goroutine for each lane.
+// runner is a core.Runner with a goroutine for each lane. Those wait for bells, since a channel would wake several threads for each turn.
 type runner struct {
-	wake    func() // the loop
 	workers []worker
-	running sync.WaitGroup
-	worked  atomic.Int64 // nanoseconds, in all turns
+	running sync.WaitGroup // the turns
+	ended   sync.WaitGroup // the goroutines
+	worked  atomic.Int64   // nanoseconds, in all turns
 }
 
 type worker struct {
-	turns chan func()
+	bell  *bell.Bell
+	turn  func() // nil ends the goroutine
 	began time.Time
 }
 
-// run starts the goroutines.
-func (r *runner) run(lanes int, wake func()) {
-	r.wake, r.workers = wake, make([]worker, lanes)
+// run starts the goroutines, unless they are running. They call wake after each turn.
+func (r *runner) run(lanes int, wake func()) (err error) {
+	if r.workers == nil {
+		r.workers = make([]worker, lanes)
+	}
 	for i := range r.workers {
-		w := &r.workers[i]
-		w.turns = make(chan func(), 1)
-		go func() {
-			for turn := range w.turns {
-				w.began = time.Now()
-				turn()
-				r.worked.Add(int64(time.Since(w.began)))
-				r.running.Done()
-				r.wake()
+		if w := &r.workers[i]; w.bell == nil {
+			if w.bell, err = bell.NewBlocking(); err != nil {
+				return err
 			}
-		}()
+			r.ended.Go(func() { r.serve(w, wake) })
+		}
+	}
+	return nil
+}
+
+func (r *runner) serve(w *worker, wake func()) {
+	for {
+		if _, err := w.bell.Wait(0); err != nil {
+			panic(err) // its pipe is open until this has returned
+		}
+		if w.turn == nil {
+			return
+		}
+		w.began = time.Now()
+		w.turn()
+		r.worked.Add(int64(time.Since(w.began)))
+		r.running.Done()
+		wake()
 	}
 }
 
 // stop ends the goroutines, after their turns.
 func (r *runner) stop() {
 	r.Wait()
-	for i := range r.workers {
-		close(r.workers[i].turns)
+	started := slices.DeleteFunc(slices.Clone(r.workers), func(w worker) bool { return w.bell == nil })
+	for i, w := range started {
+		r.workers[i].turn = nil
+		w.bell.Ring()
+	}
+	r.ended.Wait()
+	for _, w := range started {
+		_ = w.bell.Close() // it holds no data
 	}
 }
 
 // Start implements core.Runner.
 func (r *runner) Start(lane int, turn func()) {
 	r.running.Add(1)
-	r.workers[lane].turns <- turn
+	r.workers[lane].turn = turn
+	r.workers[lane].bell.Ring()
 }
 
 // Wait implements core.Runner.
