@@ -154,7 +154,7 @@ func (c *Core) Pause(began time.Duration) beat.Pause {
 	}
 	lead := c.env.Now - c.now
 	p := c.beat.After(began+lead, c.env.Now, c.Pace())
-	p.Due = min(p.Due, c.lanesDue(), c.router.Due(), c.notes.Due())
+	p.Due = min(p.Due, c.lanesDue(), c.router.Due(), c.notes.Due(), c.checkDue())
 	if len(c.held.batches) > 0 {
 		p.Due = min(p.Due, c.held.until)
 	}

@@ -1,0 +1,34 @@
+package core
+
+import (
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/protocol/beat"
+)
+
+// pacesBetweenChecks makes their gap about two thirds of a slow commit's time, and 0 while commits are quick.
+const pacesBetweenChecks = 4
+
+// timeCheck spaces the lanes' questions for the time. Each costs two packets for every voter, and a busy node wants one at all times.
+type timeCheck struct {
+	wanted atomic.Bool
+	nextAt time.Duration // by the process's clock
+}
+
+// checkTime is due in each iteration, once the lanes have worked.
+func (c *Core) checkTime() {
+	if k := &c.timeCheck; c.now >= k.nextAt && k.wanted.CompareAndSwap(true, false) {
+		k.nextAt = c.now + min(pacesBetweenChecks*c.lanesPace(), limits.Tick/2)
+		c.control.CheckTime(c.now)
+	}
+}
+
+// checkDue is the cluster time of the next question.
+func (c *Core) checkDue() time.Duration {
+	if !c.timeCheck.wanted.Load() {
+		return beat.Never
+	}
+	return c.timeCheck.nextAt - c.now + c.env.Now
+}
