@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
@@ -22,7 +23,9 @@ type split struct {
 
 	events  []event.Event // copies, in order of their lanes, unless all have the same
 	indexes []int32       // of each in whole
-	parts   []part
+	parts   []part        // by lane
+	since   time.Duration
+	take    func(*host.Host, request.Batch)
 
 	queued     int // parts
 	quota      request.Quota
@@ -34,8 +37,12 @@ type split struct {
 // part is the sink of one lane's events.
 type part struct {
 	*split
-	lane  *lane
-	first int // in indexes
+	lane       *lane
+	first, end int32         // in indexes
+	own        request.Quota // from its Dequeued on
+
+	// These are its methods, bound once. A small batch has a part for almost every event.
+	submit, countQuota func()
 }
 
 // splitting is the part of a Core that deals batches to its lanes.
@@ -52,33 +59,40 @@ func (c *Core) deal(b request.Batch, take func(*host.Host, request.Batch)) {
 		take(c.lanes[0].enter().host, b)
 		return
 	}
-	s, since := c.split(b), c.env.Now
-	events, end := s.events, len(b.Events)
-	if len(s.parts) == 1 {
-		events = b.Events
-	}
-	for i := len(s.parts) - 1; i >= 0; i-- {
-		p := &s.parts[i]
-		l, some := p.lane, request.Batch{Events: events[p.first:end:end], Sink: p, Age: b.Age, PartOf: len(b.Events)}
-		if end = p.first; !c.spread {
-			take(l.enter().host, some)
-			continue
+	s := c.split(b)
+	s.since, s.take = c.env.Now, take
+	for i := range slices.Backward(s.parts) {
+		if p := &s.parts[i]; p.first < p.end {
+			p.lane.give(p.submit)
 		}
-		l.give(func() {
-			some := some
-			some.Age += l.env.Now - since
-			take(l.host, some)
-		})
 	}
+}
+
+func (p *part) submitEvents() {
+	events := p.events
+	if len(events) == 0 {
+		events = p.whole.Events
+	}
+	age := p.whole.Age + p.lane.env.Now - p.since
+	p.take(p.lane.host, request.Batch{Events: events[p.first:p.end:p.end], Sink: p, Age: age, PartOf: len(events)})
+}
+
+func (c *Core) newSplit() *split {
+	s := &split{parts: make([]part, len(c.lanes))}
+	for i := range s.parts {
+		p := &s.parts[i]
+		p.split, p.lane, p.submit, p.countQuota = s, c.lanes[i], p.submitEvents, func() { s.dequeued(p.own) }
+	}
+	return s
 }
 
 func (c *Core) split(b request.Batch) *split {
 	s, _ := c.spare.Get().(*split)
 	if s == nil {
-		s = new(split)
+		s = c.newSplit()
 	}
 	n := len(b.Events)
-	*s = split{core: c, whole: b, events: s.events[:0], indexes: slices.Grow(s.indexes[:0], n)[:n], parts: s.parts[:0], unanswered: n}
+	*s = split{core: c, whole: b, events: s.events[:0], indexes: slices.Grow(s.indexes[:0], n)[:n], parts: s.parts, unanswered: n}
 	s.sender, s.backlogged = b.Sink.Sender()
 
 	var next [env.MaxLanes]int32
@@ -89,12 +103,14 @@ func (c *Core) split(b request.Batch) *split {
 		next[number]++
 	}
 	var first int32
-	for number, l := range c.lanes {
-		if count := next[number]; count > 0 {
-			s.parts, next[number], first = append(s.parts, part{s, l, int(first)}), first, first+count
+	for number := range s.parts {
+		p := &s.parts[number]
+		p.first, p.end = first, first+next[number]
+		if next[number], first = first, p.end; p.first < p.end {
+			s.queued++
 		}
 	}
-	if s.queued = len(s.parts); s.queued > 1 {
+	if s.queued > 1 {
 		s.events = slices.Grow(s.events, n)[:n]
 	}
 	for i, number := range c.laneOfEvent {
@@ -151,10 +167,10 @@ func (p *part) Sender() (request.Sender, bool) { return p.sender, p.backlogged }
 
 // Dequeued implements request.Sink.
 func (p *part) Dequeued(q request.Quota) {
-	if s := p.split; p.lane.env.Away {
-		p.lane.tell(func() { s.dequeued(q) })
+	if p.own = q; p.lane.env.Away {
+		p.lane.tell(p.countQuota)
 	} else { // it may pass results
-		s.dequeued(q)
+		p.countQuota()
 	}
 }
 
@@ -163,7 +179,7 @@ func (p *part) Deferrable() bool { return p.whole.Sink.Deferrable() }
 
 // Done implements request.Sink.
 func (p *part) Done(index int, result request.Result) {
-	p.lane.notify(notice{split: p.split, index: p.indexes[p.first+index], result: result})
+	p.lane.notify(notice{split: p.split, index: p.indexes[int(p.first)+index], result: result})
 }
 
 // Flush implements request.Sink. The loop flushes the whole batch's sink, once for all lanes.
@@ -180,7 +196,7 @@ func reassure(sink request.Sink) {
 
 // Detach implements request.Detacher.
 func (p *part) Detach(b request.Batch, index int) request.Batch {
-	d := &detached{lane: p.lane, sink: p.whole.Sink, index: int(p.indexes[p.first+index])}
+	d := &detached{lane: p.lane, sink: p.whole.Sink, index: int(p.indexes[int(p.first)+index])}
 	alone := request.Batch{Events: []event.Event{b.Events[index].Clone()}, Sink: d}
 	p.lane.tell(func() {
 		if sink, ok := d.sink.(request.Detacher); ok {

@@ -8,6 +8,10 @@ import (
 )
 
 func includes(types []string, eventType string) bool {
+	const few = 16 // most of which differ in length
+	if len(types) <= few {
+		return slices.ContainsFunc(types, func(t string) bool { return t == eventType || t == clientproto.EveryType })
+	}
 	_, found := slices.BinarySearch(types, eventType)
 	_, all := slices.BinarySearch(types, clientproto.EveryType)
 	return found || all

@@ -12,6 +12,8 @@ const (
 	modestShare, groupTime = 2, time.Second
 	// Only so many of a batch's first events are looked at for their edges.
 	edgeSamples = 8
+	// Once a process has shown so many edges in a row that join nothing, its next are looked at only after sampleEvery.
+	dullSamples, sampleEvery = 32, 500 * time.Millisecond
 	// The groups are found anew after groupsLast, or past maxSources, which take about 2 MB.
 	groupsLast, maxSources = 10 * time.Minute, 1 << 15
 )
@@ -42,13 +44,24 @@ func (g *group) whole(now time.Duration) *group {
 	return g
 }
 
-func (gs *groups) of(source string, now time.Duration) *group {
+// membership is what a sender knows of the group of the process that it last sent for.
+type membership struct {
+	process   uint64
+	group     *group
+	sampledAt time.Duration
+	dull      int
+}
+
+func processOf(source string) uint64 {
 	process, _, _ := strings.Cut(source, "#") // whatever its generation
-	hash := maphash.String(hashSeed, process)
-	g := gs.bySource[hash]
+	return maphash.String(hashSeed, process)
+}
+
+func (gs *groups) of(process uint64, now time.Duration) *group {
+	g := gs.bySource[process]
 	if g == nil {
 		g = &group{at: now}
-		gs.bySource[hash] = g
+		gs.bySource[process] = g
 	}
 	return g.whole(now)
 }
@@ -58,14 +71,29 @@ func (gs *groups) isModest(b *batch, calm bool) bool {
 	if gs.bySource == nil || len(gs.bySource) >= maxSources || calm && b.since-gs.since >= groupsLast {
 		*gs = groups{bySource: map[uint64]*group{}, largest: &group{}, since: b.since}
 	}
-	now, source := b.since, b.Events[0].Source
-	g := gs.of(source, now)
-	join := func(other string) {
-		if other == source {
+	now, m := b.since, &b.sender.membership
+	if process := processOf(b.Events[0].Source); process != m.process || m.sampledAt <= gs.since {
+		*m = membership{process: process, group: gs.of(process, now)}
+	}
+	if m.group = m.group.whole(now); m.dull < dullSamples || now-m.sampledAt >= sampleEvery {
+		gs.sample(m, b)
+	}
+	g := m.group
+	if g.events += float64(len(b.Events)); g.events >= gs.largest.whole(now).events {
+		gs.largest = g
+	}
+	return modestShare*g.events < gs.largest.whole(now).events
+}
+
+// sample joins a process's group with those that a batch's first events follow.
+func (gs *groups) sample(m *membership, b *batch) {
+	join := func(source string) {
+		if source == b.Events[0].Source {
 			return
 		}
-		if o := gs.of(other, now); o != g {
-			o.events, g.into, g = o.events+g.events, o, o
+		m.dull++
+		if g, other := m.group, gs.of(processOf(source), b.since); other != g {
+			other.events, g.into, m.group, m.dull = other.events+g.events, other, other, 0
 		}
 	}
 	for i := range min(len(b.Events), edgeSamples) {
@@ -74,8 +102,5 @@ func (gs *groups) isModest(b *batch, calm bool) bool {
 			join(e.After[0].Source)
 		}
 	}
-	if g.events += float64(len(b.Events)); g.events >= gs.largest.whole(now).events {
-		gs.largest = g
-	}
-	return modestShare*g.events < gs.largest.whole(now).events
+	m.sampledAt = b.since
 }

@@ -89,6 +89,7 @@ func (q *queue) add(b *batch) {
 	b.payForNext()
 	heap.Push(&q.tagged, b)
 	q.arrivals.push(b)
+	b.listed = true
 }
 
 func (q *queue) addKept(b *batch) {
@@ -200,6 +201,7 @@ func (q *queue) remove(b *batch) {
 	}
 	heap.Remove(&q.tagged, b.position)
 	for q.arrivals.len() > 0 && q.arrivals.all()[0].left {
+		q.arrivals.all()[0].listed = false
 		q.arrivals.pop()
 	}
 	if s := b.sender; s != nil {

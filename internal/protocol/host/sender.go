@@ -29,6 +29,8 @@ type sender struct {
 	queued  int     // its batches that wait
 	counted float64 // its weight, as the queue's sum has it
 
+	membership membership
+
 	lead         float64       // from 0 if it is only waited for, to 1 if it only waits
 	caughtUpAt   time.Duration // when it last had no backlog
 	foldedAt     time.Duration
@@ -48,7 +50,12 @@ type earlyEvent struct {
 
 func (s *sender) steady() bool { return s.calmUntil-s.calmSince >= steadyAfter }
 
-func (s *sender) cost() float64 { return math.Exp2(costDoublings * s.lead) }
+func (s *sender) cost() float64 {
+	if s.lead == 0 {
+		return 1
+	}
+	return math.Exp2(costDoublings * s.lead)
+}
 
 // noteBatch finds out whether the sender is in a flood. Early events alone don't show that, since well senders overtake each other by moments.
 func (s *sender) noteBatch(backlogged bool, now time.Duration) {

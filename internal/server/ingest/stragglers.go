@@ -58,7 +58,7 @@ func (st *Stream) writeLater(f *frame, deferrable bool) {
 	case !deferrable:
 		queue = &st.server.stragglers
 		by = time.Now().Add(stragglerTime)
-	case time.Now().After(by):
+	case f.unanswered == 0 && time.Now().After(by): // the answers to part of a frame gather until the next tick
 		st.due = true
 	}
 	if st.unwritten == 1 || by.Before(st.writeBy) {
