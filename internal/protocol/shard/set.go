@@ -60,6 +60,8 @@ type Set struct {
 	makesSecondCopies bool
 	// exportedAt is when the exports last had their turn.
 	exportedAt time.Duration
+	// savedAt is when the last two checkpoints began, the later first.
+	savedAt [2]time.Duration
 	// parkedBytes is the size of the requests that wait in all seats.
 	parkedBytes int
 
@@ -131,6 +133,7 @@ func (s *Set) Replay(record []byte) error {
 
 // Save brings the tables up to date, ahead of a checkpoint.
 func (s *Set) Save() {
+	s.savedAt = [...]time.Duration{s.env.Now, s.savedAt[0]}
 	s.logs.Save()
 	for _, st := range s.seats {
 		if st != nil {
