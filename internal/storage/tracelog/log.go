@@ -94,7 +94,7 @@ func Open(dir string, o Options) (*Log, error) {
 	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	var f *files
-	origin, number, err := takeNumbers(dir)
+	origin, number, err := readNumbers(dir)
 	if err == nil {
 		f, err = openFiles(dir, o)
 	}

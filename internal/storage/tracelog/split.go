@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -53,8 +54,21 @@ func OpenSplit(dir string, o Options) (*Split, error) {
 	if text, err := os.ReadFile(s.absentPath); err == nil && json.Unmarshal(text, &absent) == nil {
 		s.absent = absent // without it, the usual part is cleared once more
 	}
-	s.entities.Store(&absent)
+	if err := errors.Join(usual.use(), s.route(absent)); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the trace log in %s: %w", dir, err), s.Close())
+	}
 	return s, nil
+}
+
+// route has some entities' events go to the brief part. Most clusters never use that.
+func (s *Split) route(entities []string) (err error) {
+	if len(entities) > 0 {
+		err = s.brief.use()
+	}
+	if err == nil {
+		s.entities.Store(&entities)
+	}
+	return err
 }
 
 // SetRetention must be called every second or so, by one goroutine.
@@ -62,7 +76,10 @@ func (s *Split) SetRetention(r Retention) {
 	if r.Brief != s.retention.Brief || !slices.Equal(r.BriefEntities, s.retention.BriefEntities) {
 		s.retention, s.changed, s.blanked = r, time.Now(), time.Time{}
 	}
-	s.entities.Store(&r.BriefEntities)
+	if err := s.route(r.BriefEntities); err != nil {
+		s.usual.files.opts.Log.Warn("can't begin the trace log of the entities with a short retention", "cause", err.Error())
+		return
+	}
 	s.brief.SetRetain(r.Brief)
 	s.usual.SetRetain(r.Usual)
 	s.saveAbsent(s.blankStrays(r))

@@ -21,32 +21,36 @@ import (
 
 const (
 	// originFile has the number before the first, which is drawn so that no other disk's log goes on from this one's.
-	// numberFile has the last while the log is closed. After a crash the numbers go on from anywhere.
+	// numberFile has the last while the log is not in use. After a crash the numbers go on from anywhere.
 	originFile, numberFile = "origin", "number"
 	// A call of Tail stops once it has picked or read so many bytes of records.
 	tailBytes, tailReadBytes = 1 << 20, 16 << 20
 )
 
-// takeNumbers returns the origin and the last number of the log in dir, which it makes if there is none.
-func takeNumbers(dir string) (origin, last uint32, err error) {
-	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		origin = rand.Uint32()
-		if err = os.MkdirAll(dir, 0o700); err == nil {
-			_ = saveNumber(dir, originFile, origin) // without it, the first reader only fears a loss
-		}
-		return origin, origin, err
+// readNumbers returns the origin and the last number of the log in dir, which it makes if there is none.
+func readNumbers(dir string) (origin, last uint32, err error) {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return readNumber(dir, originFile), readNumber(dir, numberFile), nil
 	}
-	origin, last = readNumber(dir, originFile), readNumber(dir, numberFile)
-	if err := os.Remove(filepath.Join(dir, numberFile)); errors.Is(err, fs.ErrNotExist) {
-		return origin, last, nil
+	origin = rand.Uint32()
+	if err = os.MkdirAll(dir, 0o700); err == nil {
+		_ = errors.Join(saveNumber(dir, originFile, origin), saveNumber(dir, numberFile, origin)) // without them, a reader only fears a loss
+	}
+	return origin, origin, err
+}
+
+// use is due before the first event. Until then, a crash loses nothing.
+func (l *Log) use() error {
+	if err := os.Remove(filepath.Join(l.files.dir, numberFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil
 	} else if err != nil {
-		return 0, 0, err
+		return err
 	}
-	directory, err := os.Open(dir)
+	dir, err := os.Open(l.files.dir)
 	if err != nil {
-		return 0, 0, err
+		return err
 	}
-	return origin, last, errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // readNumber draws one if the file has none.
