@@ -112,7 +112,9 @@ func (c *CheckCmd) checkArchive(ctx context.Context, out *Output, shown verdict.
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return err
 	}
-	noteCoverage(out, files, b)
+	if noteCoverage(out, files, b); b.Events.Load() == 0 && b.Unruled.Load() > 0 {
+		return fmt.Errorf("%s has no event of any entity that the rules name", c.Events)
+	}
 	if b.Against == nil {
 		return all.conclude(out, b.Rules, int(b.Events.Load()), "verdicts")
 	}

@@ -136,6 +136,7 @@ func TestFilesAreReadAsPeopleLeaveThem(t *testing.T) {
 		"cut short":      {files{packed: read(packed)[:30_000]}, "rove.archive inconclusive dropped:1] <nil>"},
 		"with a bad bit": {files{packed: flipped}, packed + " is damaged"},
 		"a bad line":     {files{packed: nil, second + ".events.jsonl": bytes.Replace(text, []byte("arrived"), []byte("came"), 1)}, `"arrived" must be a time`},
+		"only returns":   {files{packed: nil, second + ".events.jsonl": bytes.ReplaceAll(text, []byte("\n"), []byte("\r"))}, "on each line"},
 		"no summary":     {files{second + ".json": nil}, "has no summary"},
 		"a bad summary":  {files{second + ".json": {'{'}}, second + ".json is damaged"},
 		"a later format": {files{second + ".json": []byte(`{"format":2}`)}, "a newer release"},

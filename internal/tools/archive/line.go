@@ -50,7 +50,7 @@ func newLineParser() *lineParser {
 	p.parser.Extra = func(field string, value []byte) {
 		switch text := codec.View(value); field {
 		case "arrived":
-			p.arrived = strings.Trim(text, `"`)
+			p.arrived = text
 		case "node":
 			p.node = strings.Trim(text, `"`)
 		case "age_ms":
@@ -63,13 +63,13 @@ func newLineParser() *lineParser {
 }
 
 // parse leaves an arrival that is valid until the next call.
-func (p *lineParser) parse(line []byte, a *arrival) (err error) {
+func (p *lineParser) parse(line []byte, a *arrival) error {
 	p.parser.Reset()
 	p.arrived, p.node, p.age, p.earlier = "", "", "0", "0"
 	if err := p.parser.Parse(line, &a.Event); err != nil {
 		return err
 	}
-	if a.at, err = time.Parse(time.RFC3339, p.arrived); err != nil || a.at.Year() < 2000 || a.at.Year() > 2200 {
+	if a.at = (&event.Event{Time: codec.Unview(p.arrived)}).Instant(); a.at.Year() < 2000 || a.at.Year() > 2200 {
 		return errors.New(`"arrived" must be a time such as 2027-01-08T10:30:00.000Z`)
 	}
 	age, ageErr := strconv.ParseUint(p.age, 10, 39)

@@ -121,8 +121,8 @@ func (s section) scan(in io.Reader, visit func(line []byte) error) error {
 	lines.Buffer(make([]byte, 128<<10), maxLineBytes)
 	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		end := bytes.LastIndexByte(data, '\n') + 1
-		if ended = end > 0; !ended && atEOF {
-			end = len(data)
+		if end == 0 && atEOF { // the last line may be torn, unless it is many that end in carriage returns
+			end, ended = len(data), bytes.Contains(data, []byte("\r{"))
 		}
 		if end == 0 {
 			return 0, nil, nil
