@@ -75,9 +75,12 @@ if [ "$mode" = live ]; then
 	exit
 fi
 zcat archive/*.events.jsonl.gz >sample
-mkdir day week
+mkdir day week small
 export -f hour
 seq 0 167 | xargs -P "$(nproc)" -I N bash -c 'hour N week'
 ln week/2026-01-01T* day
+head -n 1000 sample >small/"$(basename archive/*.events.jsonl.gz .gz)"
+cp archive/*.json archive/*.in-force.jsonl.gz small
+backtest small small
 backtest day day
 backtest week week
