@@ -42,6 +42,7 @@ type RosterNode struct {
 
 // TraceCall asks for the next events in one node's trace log.
 type TraceCall struct {
+	Reader uint64         `json:"reader,string"` // drawn by each archiver
 	Node   cluster.NodeID `json:"node"`
 	Cursor TraceCursor    `json:"cursor"`
 	Entity string         `json:"entity,omitempty"`

@@ -33,32 +33,24 @@ type archivers struct {
 	// ended says that the node checks no more events.
 	ended  atomic.Bool
 	mu     sync.Mutex
-	readAt map[share]time.Time
+	readAt map[uint64]time.Time
 }
 
-type share struct {
-	entity string
-	part   cluster.Part
-}
-
-// note records a call, if there is one, and returns how many archivers are left.
-func (a *archivers) note(call *schema.TraceCall, done bool) int {
+// note records a call, and returns how many archivers are left.
+func (a *archivers) note(reader uint64, done bool) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if call != nil {
-		a.readAt[share{call.Entity, call.Part}] = time.Now()
+	if a.readAt[reader] = time.Now(); done {
+		delete(a.readAt, reader)
 	}
-	if done {
-		delete(a.readAt, share{call.Entity, call.Part})
-	}
-	maps.DeleteFunc(a.readAt, func(_ share, at time.Time) bool { return time.Since(at) > archiverPatience })
+	maps.DeleteFunc(a.readAt, func(_ uint64, at time.Time) bool { return time.Since(at) > archiverPatience })
 	return len(a.readAt)
 }
 
 // AwaitArchivers follows Close. The node's disk may go with it, and so would the proof that an archive has all its events.
 func (s *Server) AwaitArchivers() {
 	s.archivers.ended.Store(true)
-	for began := time.Now(); s.archivers.note(nil, false) > 0 && time.Since(began) < archiverPatience; {
+	for began := time.Now(); s.archivers.note(0, true) > 0 && time.Since(began) < archiverPatience; {
 		time.Sleep(20 * time.Millisecond)
 	}
 }
@@ -109,7 +101,7 @@ func (s *Server) answerTail(_ context.Context, question []byte) ([]byte, error) 
 		return nil, errors.New("this node keeps no trace log")
 	}
 	ended := s.archivers.ended.Load()
-	s.archivers.note(&call, call.Ended == self.Incarnation)
+	s.archivers.note(call.Reader, call.Ended == self.Incarnation)
 	var name []byte
 	page, err := s.options.Trace.Tail(call.Cursor, func(entity, key string) bool {
 		name = cluster.AppendKey(name[:0], entity, key)

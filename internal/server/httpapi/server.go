@@ -110,7 +110,7 @@ type Server struct {
 func New(b Backend, o Options) *Server {
 	s := &Server{
 		backend: b, options: o, log: o.Log, mux: http.NewServeMux(),
-		seen: newSeenTypes(), readerTimeout: time.Minute, dearCalls: newDearCalls(), archivers: archivers{readAt: map[share]time.Time{}},
+		seen: newSeenTypes(), readerTimeout: time.Minute, dearCalls: newDearCalls(), archivers: archivers{readAt: map[uint64]time.Time{}},
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)

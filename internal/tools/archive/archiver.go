@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -44,6 +46,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 
 	every, patience time.Duration
+	// reader tells it from other archivers, and family is that of the cluster at its start.
+	reader, family uint64
 }
 
 // resume is what the archiver needs to go on from a commit.
@@ -99,6 +103,9 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer lock.Release()
+	if err := c.reach(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
 	factory := promauto.With(c.Metrics)
 	m := meters{
 		lines:   factory.NewCounterVec(prometheus.CounterOpts{Name: "rove_archive_lines_total", Help: "Lines that were committed to the archive."}, []string{"file"}),
@@ -117,8 +124,25 @@ func Run(ctx context.Context, c Config) error {
 	}
 }
 
+// reach waits for the cluster, so that a wrong address or token leaves no archive behind.
+func (c *Config) reach(ctx context.Context) error {
+	for warning := (rate.Sometimes{Interval: time.Minute}); ; sleep(ctx, c.every) {
+		roster, err := c.Cluster.Roster(ctx)
+		switch {
+		case err == nil, ctx.Err() != nil:
+			c.reader, c.family = rand.Uint64(), roster.Family
+			return nil
+		case apiclient.StatusOf(err) == http.StatusNotFound:
+			return fmt.Errorf("the node is of a release that keeps no history, or is no rove node: %w", err)
+		case !apiclient.Temporary(err):
+			return err
+		}
+		warning.Do(func() { c.Log.Warn("cluster not reached", "error", err) })
+	}
+}
+
 func (c *Config) runOnce(stop context.Context, m meters) error {
-	w, err := openWriter(c.Dir, c.Part, c.Entity, time.Now())
+	w, err := openWriter(c.Dir, hour{Family: c.family, Part: c.Part, Entity: c.Entity}, time.Now())
 	if err != nil {
 		return err
 	}
@@ -137,7 +161,7 @@ func (c *Config) runOnce(stop context.Context, m meters) error {
 	for _, h := range a.Resume.Held {
 		a.halves.join(h.arrival(), h.Event)
 	}
-	c.Log.Info("archiving", "dir", c.Dir, "part", c.Part.String(), "resuming", a.Family != 0)
+	c.Log.Info("archiving", "dir", c.Dir, "part", c.Part.String(), "resuming", a.Resume.Cluster != 0)
 	query := apiclient.Query{After: a.Resume.Verdicts, Part: c.Part}
 	a.storedCursor.Store(&query.After)
 	a.calls.Go(func() { a.followVerdicts(query) })

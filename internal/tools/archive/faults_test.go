@@ -270,5 +270,7 @@ func TestASecondArchiverOrAnotherShareIsRefused(t *testing.T) {
 	refused("another archiver", func(*Config) {})
 	a.stop()
 	refused(`was begun with --entity ""`, func(c *Config) { c.Entity = "order" })
+	a.locked(func() { w.family++ })
+	refused("another cluster", func(*Config) {})
 	refused("has the files of part 1/1", func(c *Config) { c.Part.Of = 2 })
 }

@@ -28,10 +28,10 @@ type recording struct {
 }
 
 func newRecording(t *testing.T, dir string, part cluster.Part) *recording {
-	w, err := openWriter(dir, part, "", dawn)
+	w, err := openWriter(dir, hour{Family: 7, Part: part}, dawn)
 	must(t, err)
 	t.Cleanup(w.closeFiles)
-	w.Family, w.Timeouts = 7, cluster.Timeouts{Pending: 30 * time.Second, RetainIdle: 720 * time.Hour}
+	w.Timeouts = cluster.Timeouts{Pending: 30 * time.Second, RetainIdle: 720 * time.Hour}
 	r := &recording{T: t}
 	r.writer = w
 	return r

@@ -39,7 +39,7 @@ type node struct {
 func (a *archiver) takeRoster(r *schema.Roster, at time.Time) error {
 	s := &a.Resume
 	switch {
-	case a.Family != 0 && r.Family != a.Family:
+	case r.Family != a.Family:
 		return fmt.Errorf("%s has the archive of another cluster: use another directory", a.dir)
 	case r.Cluster != s.Cluster && r.Cluster != r.Family:
 		a.lose(events, a.Through, at, "the cluster was restored or recovered")
@@ -64,7 +64,7 @@ func (a *archiver) takeRoster(r *schema.Roster, at time.Time) error {
 			}
 		}
 	}
-	a.Family, a.Timeouts, s.Cluster, s.LastNode, s.RosterAt = r.Family, r.Timeouts, r.Cluster, r.LastNode, at
+	a.Timeouts, s.Cluster, s.LastNode, s.RosterAt = r.Timeouts, r.Cluster, r.LastNode, at
 	return nil
 }
 
@@ -102,7 +102,7 @@ func (a *archiver) ask(id cluster.NodeID, n *node) {
 		return
 	}
 	n.asked = true
-	call := schema.TraceCall{Node: id, Cursor: n.Cursor, Entity: a.Entity, Part: a.Part, Ended: n.Ended}
+	call := schema.TraceCall{Reader: a.config.reader, Node: id, Cursor: n.Cursor, Entity: a.Entity, Part: a.Part, Ended: n.Ended}
 	name, likely := n.Name, n.working && n.failingSince.IsZero()
 	a.spawn(func() func() error {
 		if likely { // the others would keep their turns for seconds, with nothing to hold

@@ -85,7 +85,7 @@ func findHours(dir string) (hours []*hour, err error) {
 			return nil
 		}
 		h, err := readHour(stem)
-		if err != nil || h.Family == 0 { // its archiver has yet to reach the cluster
+		if err != nil {
 			return err
 		}
 		h.Resume = resume{}

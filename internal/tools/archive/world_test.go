@@ -42,6 +42,7 @@ type world struct {
 	client *apiclient.Client
 
 	mu       sync.Mutex
+	family   uint64
 	nodes    []*machine
 	verdicts []verdict.Verdict
 }
@@ -55,7 +56,7 @@ type machine struct {
 }
 
 func newWorld(t *testing.T) *world {
-	w, mux := &world{T: t}, http.NewServeMux()
+	w, mux := &world{T: t, family: 7}, http.NewServeMux()
 	mux.HandleFunc(schema.ArchiveNodesPath, w.serveRoster)
 	mux.HandleFunc(schema.ArchiveEventsPath, w.servePage)
 	mux.HandleFunc("/v1/verdicts", w.serveVerdicts)
@@ -83,7 +84,7 @@ func newWorld(t *testing.T) *world {
 func (w *world) serveRoster(out http.ResponseWriter, _ *http.Request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	roster := schema.Roster{Family: 7, Cluster: 7, Rules: 1, LastNode: cluster.NodeID(len(w.nodes)), Timeouts: cluster.Timeouts{Pending: time.Second, RetainIdle: time.Hour}}
+	roster := schema.Roster{Family: w.family, Cluster: w.family, Rules: 1, LastNode: cluster.NodeID(len(w.nodes)), Timeouts: cluster.Timeouts{Pending: time.Second, RetainIdle: time.Hour}}
 	for _, m := range w.nodes {
 		if m.Working = m.log != nil; !m.forgotten {
 			roster.Nodes = append(roster.Nodes, m.RosterNode)

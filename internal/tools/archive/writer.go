@@ -41,15 +41,17 @@ type appender struct {
 	lines int64 // since the last commit
 }
 
-// openWriter goes on with a part's last hour, or begins the first.
-func openWriter(dir string, part cluster.Part, entity string, now time.Time) (w *writer, err error) {
+// openWriter goes on with a part's last hour, or begins the first, which has only a Family, Part and Entity.
+func openWriter(dir string, first hour, now time.Time) (w *writer, err error) {
+	part, entity := first.Part, first.Entity
 	w = &writer{dir: dir, open: map[stream]*appender{}}
 	if w.hour, err = lastHour(dir, part); err != nil {
 		return nil, err
 	}
 	switch {
 	case w.hour == nil:
-		w.hour = &hour{Format: format, Part: cluster.Part{Index: part.Index, Of: part.Count()}, Entity: entity}
+		w.hour = &first
+		w.Format, w.Part.Of = format, part.Count()
 		w.nextHour(now)
 	case w.Entity != entity:
 		return nil, fmt.Errorf("%s was begun with --entity %q: use another directory for %q", dir, w.Entity, entity)

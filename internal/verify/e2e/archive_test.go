@@ -150,7 +150,6 @@ func TestHistoryIsKeptAndJudgedAgain(t *testing.T) {
 
 	steady, killed, stopped := filepath.Join(dir, "steady"), filepath.Join(dir, "killed"), filepath.Join(dir, "stopped")
 	u.contains(u.run(2, "", "archive", steady, "--token", "read"), "needs a token to archive")
-	u.must(os.RemoveAll(steady))
 	archiver := func(args ...string) *exec.Cmd {
 		cmd, _ := u.background(append([]string{"archive", "--token", "archive"}, args...)...)
 		return cmd
