@@ -28,7 +28,7 @@ const (
 
 const (
 	// windowEvents of a key are held at most, so that the order of generations and the senders' delays are known ahead.
-	windowEvents = 1 << 13
+	windowEvents = 1 << 12
 	// clockSlack is how far the times of two nodes may be off.
 	clockSlack = 2 * time.Second
 	// timeoutLag is how long a cluster takes to fire a deadline.

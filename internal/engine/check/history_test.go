@@ -186,7 +186,7 @@ rules:
   - {name: gone, when: a, require: c}
 `
 	set, old := compile(t, rulesWithTimeouts), compile(t, oldRules)
-	for seed, count := range append(slices.Repeat([]int{12}, 300), 2*windowEvents) {
+	for seed, count := range append(slices.Repeat([]int{12}, 300), 4*windowEvents) {
 		r := rand.New(rand.NewPCG(uint64(seed), 3))
 		all := randomKey(t, r, count, count < 100)
 		since, arrived := all[r.IntN(count)].at, map[event.ID]time.Time{}

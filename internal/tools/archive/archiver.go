@@ -126,7 +126,8 @@ func Run(ctx context.Context, c Config) error {
 
 // reach waits for the cluster, so that a wrong address or token leaves no archive behind.
 func (c *Config) reach(ctx context.Context) error {
-	for warning := (rate.Sometimes{Interval: time.Minute}); ; sleep(ctx, c.every) {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for ; ; sleep(ctx, c.every) {
 		roster, err := c.Cluster.Roster(ctx)
 		switch {
 		case err == nil, ctx.Err() != nil:

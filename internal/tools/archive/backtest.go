@@ -91,10 +91,10 @@ func (b *Backtest) run(ctx context.Context, a *Archive, newJudge func(context.Co
 	}
 	file := newSpill()
 	defer file.close()
-	stacks := make([]stack, pilesAtOnce)
+	stacks := make([]stack, firstPiles)
 	var mu sync.Mutex
 	err := share(ctx, len(jobs), func(ctx context.Context, next func() (int, bool)) error {
-		r := &jobReader{Backtest: b, dealer: newDealer(file, pilesAtOnce, 0, 0, math.MaxUint64), parser: newLineParser()}
+		r := &jobReader{Backtest: b, dealer: newDealer(file, firstPiles, 0, 0, math.MaxUint64), parser: newLineParser()}
 		mu.Lock()
 		for i := range stacks {
 			stacks[i] = append(stacks[i], &r.dealer.piles[i])

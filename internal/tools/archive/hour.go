@@ -40,6 +40,8 @@ type hour struct {
 	Family uint64       `json:"cluster,string"`
 	Part   cluster.Part `json:"part"`
 	Entity string       `json:"entity,omitempty"`
+	// ID is drawn for a part's first hour.
+	ID uint64 `json:"id,string"`
 	// Start and Previous name this hour and the one before.
 	Start    time.Time `json:"start"`
 	Previous time.Time `json:"previous,omitzero"`

@@ -49,8 +49,12 @@ func Open(dir string) (*Archive, error) {
 	first, byIndex := hours[0], map[int]*part{}
 	a := &Archive{Entity: first.Entity}
 	for _, h := range hours {
-		if h.Family != first.Family || h.Part.Of != first.Part.Of || h.Entity != first.Entity {
-			return nil, fmt.Errorf("%s and %s differ in their cluster, --entity or number of parts: give the directory of one archive", first.stem, h.stem)
+		other := first
+		if p := byIndex[h.Part.Index]; p != nil {
+			other = p.last()
+		}
+		if h.Family != other.Family || h.Part.Of != other.Part.Of || h.Entity != other.Entity || h.Part == other.Part && h.ID != other.ID {
+			return nil, fmt.Errorf("%s and %s are of different archives: give the directory of one", other.stem, h.stem)
 		}
 		if byIndex[h.Part.Index] == nil {
 			byIndex[h.Part.Index] = &part{}
@@ -89,7 +93,7 @@ func findHours(dir string) (hours []*hour, err error) {
 			return err
 		}
 		h.Resume = resume{}
-		name := fmt.Sprint(match[1], h.Family, h.Entity)
+		name := fmt.Sprint(match[1], h.ID)
 		if twin := byName[name]; twin == nil || twin.Through.Before(h.Through) {
 			byName[name] = h
 		}
@@ -101,7 +105,7 @@ func findHours(dir string) (hours []*hour, err error) {
 		}
 	}
 	if err == nil && len(byName) == 0 {
-		err = fmt.Errorf("%s has no files of `rove archive`, or that has not yet reached the cluster", dir)
+		err = fmt.Errorf("%s has no files of `rove archive`", dir)
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b *hour) int { return cmp.Or(a.Start.Compare(b.Start), strings.Compare(a.stem, b.stem)) }), err
 }

@@ -19,10 +19,11 @@ import (
 // into piles in a temporary file. A pile that is too large to sort at once is dealt again, by the first field in which its records differ.
 
 const (
-	pilesAtOnce = 128
-	chunkBytes  = 16 << 10
+	// The first piles are many, so that all cores have work to the end. Later ones are few, so that a deeper sort takes little more memory.
+	firstPiles, laterPiles = 128, 16
+	chunkBytes             = 8 << 10
 	// sortedBytes of records are sorted in memory.
-	sortedBytes = 2 << 20
+	sortedBytes = 1 << 20
 )
 
 // record is its length in 4 bytes, its time and its place in the archive in 8 each, the name of its key, and the rest.
@@ -184,7 +185,7 @@ func (s stack) sorted(limit int64, visit func(record) error) error {
 	}
 	next := newSpill()
 	defer next.close()
-	d := newDealer(next, int(min(2*all.bytes/limit+1, pilesAtOnce)), field, all.low[field], all.high[field])
+	d := newDealer(next, int(min(2*all.bytes/limit+1, laterPiles)), field, all.low[field], all.high[field])
 	err := s.each(d.deal)
 	for i := 0; i < len(d.piles) && err == nil; i++ {
 		err = stack{&d.piles[i]}.sorted(limit, visit)

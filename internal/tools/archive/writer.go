@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,7 +52,7 @@ func openWriter(dir string, first hour, now time.Time) (w *writer, err error) {
 	switch {
 	case w.hour == nil:
 		w.hour = &first
-		w.Format, w.Part.Of = format, part.Count()
+		w.Format, w.ID, w.Part.Of = format, rand.Uint64(), part.Count()
 		w.nextHour(now)
 	case w.Entity != entity:
 		return nil, fmt.Errorf("%s was begun with --entity %q: use another directory for %q", dir, w.Entity, entity)
