@@ -51,10 +51,9 @@ linters:
             - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
         monitor-parts: # each owns its state, and can be tested without a monitor
           list-mode: lax
-          files: ["**/internal/engine/{bitset,cut,effort,order,piece,search}/**"]
+          files: ["**/internal/engine/{bitset,cut,effort,instance,order,piece,search,wording}/**"]
           deny:
             - {pkg: rove.example/rove/internal/engine/monitor, desc: a part knows its monitor only by an interface}
-            - {pkg: rove.example/rove/internal/model/verdict, desc: only the monitor gives verdicts}
         protocol:
           list-mode: lax
           files: ["**/internal/protocol/**", "!$test"]

@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/engine/search"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -117,7 +118,8 @@ func (a *adoption) rewrite() {
 		s.tag, s.body = s.tag&^factBits|b.tag, a.stash(a.log[s.body.start:a.factStart(f)], b.bytes)
 	}
 	a.moveLostDeadlines()
-	a.renumberInstances()
+	a.instances.Adopt(a.Succession, a.lastFold)
+	a.withdrawn = nil
 	a.renumberRules()
 	settler{a.Monitor}.adopt(a)
 	a.renumberWaiters(waiters)
@@ -130,7 +132,7 @@ func (a *adoption) rewrite() {
 	a.compact()
 	a.dropNeedlessPieces()
 	for _, t := range a.closedTriggers {
-		a.out.say(CameLate)
+		a.out.Say(CameLate)
 		a.give(t.rule, t.id, verdict.Inconclusive, verdict.NoStart)
 	}
 }
@@ -180,7 +182,7 @@ func (a *adoption) isLive(rule *rules.Rule) bool { return !rule.Shadow && !a.New
 
 func (a *adoption) markForNew(rule *rules.Rule, why string) {
 	if a.isLive(rule) {
-		a.mark(verdict.NoStart, "rule "+clip(rule.Name)+why)
+		a.mark(verdict.NoStart, "rule "+wording.Clip(rule.Name)+why)
 	}
 }
 
@@ -276,7 +278,7 @@ func (a *adoption) renumberRules() {
 		}
 	}
 	for _, rule := range a.Old.Rules {
-		heir, decided := a.Heirs[rule.Index], a.instances.decided.Has(rule.Index)
+		heir, decided := a.Heirs[rule.Index], a.decided.Has(rule.Index)
 		if heir != nil && rule.Index < len(a.ruleFlags) {
 			ruleFlags[heir.Index] = a.ruleFlags[rule.Index]
 		}
@@ -289,7 +291,7 @@ func (a *adoption) renumberRules() {
 			a.spent = append(a.spent, rule.Name)
 		}
 	}
-	a.instances.decided, a.ruleFlags = nil, ruleFlags
+	a.decided, a.ruleFlags = nil, ruleFlags
 	a.spent = slices.DeleteFunc(a.spent, func(name string) bool {
 		name, wasTried := strings.CutSuffix(name, inTrial)
 		rule := a.New.Rule(name)
@@ -299,7 +301,7 @@ func (a *adoption) renumberRules() {
 		if wasTried || !rule.Unordered && !a.Continues(rule) {
 			ruleFlags[rule.Index] |= tried
 		} else {
-			a.instances.decided.Add(rule.Index)
+			a.decided.Add(rule.Index)
 		}
 		return true
 	})
@@ -309,7 +311,7 @@ func (m *Monitor) isTried(rule *rules.Rule) bool { return m.flagsOf(rule)&tried 
 
 // markAfterTrial takes the place of a tried rule's verdict with no trigger.
 func (m *Monitor) markAfterTrial(rule *rules.Rule, found string) {
-	m.markFor(rule, verdict.NoStart, "rule "+clip(rule.Name)+" finds "+found+" at event "+name(m.current.id)+
+	m.markFor(rule, verdict.NoStart, "rule "+wording.Clip(rule.Name)+" finds "+found+" at event "+wording.Name(m.current.id)+
 		", but can't give its one such verdict, since a trial or another rule has had its name on this key")
 }
 

@@ -154,7 +154,7 @@ func (a *adopter) adopt(t *testing.T, m *Monitor, next *edition, arrived int) {
 		id := m.history.id(w.at)
 		waiters = append(waiters, event.ID{Source: strings.Clone(id.Source), Seq: id.Seq})
 	}
-	a.inexact = a.inexact || len(m.instances.doubts) > 0
+	a.inexact = a.inexact || m.instances.AnyDoubt()
 	if result := m.Adopt(next.entity, 0); result != Adopted {
 		t.Fatalf("the adoption ends as %d", result)
 	}

@@ -9,16 +9,16 @@ import (
 // seekEarlierAnswer satisfies an instance that has just opened, if an event that was ready before its trigger answers it.
 // Later events answer it as they do for any expect rule. See journal/order-any.md.
 func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
-	s, g, plan := &m.search, m.instances.groupOf(i), rule.Plans[0]
+	s, in, plan := &m.search, m.instances.At(i), rule.Plans[0]
 	c, level := &m.derived.scratch, &plan.Levels[0]
 	m.allowSearch(rule)
 	s.Start(plan, true)
-	s.Pick(rules.Trigger, rule.When, int(g.fact))
-	c.Open(&m.history.Graph, m.search.Sure(level.Term), int(g.fact), none, nil)
+	s.Pick(rules.Trigger, rule.When, in.Trigger())
+	c.Open(&m.history.Graph, m.search.Sure(level.Term), in.Trigger(), none, nil)
 	if m.history.Large() {
 		m.search.Join(c, level.Checks, level.Term, 0, search.EveryLevel)
 	}
-	allowed := m.allowed(g, rule)
+	allowed := m.allowed(in)
 	for f := c.Next(); f != none; f = c.Next() {
 		if allowed != allTime && m.history.Large() && m.stampsOf(rule, level.Term).skips(c, f, allowed) {
 			continue
@@ -27,16 +27,16 @@ func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 			m.giveUp(rule, i)
 			return
 		}
-		if m.missed(rule, i, f) {
+		if m.missed(in, f) {
 			continue
 		}
 		if s.Pick(0, level.Term, f); m.search.FailedCheck(0) == nil {
-			m.conclude(rule, func() { m.sayMatch(rule) }, i)
+			m.conclude(rule, func() { m.out.SayMatch(rule) }, i)
 			return
 		}
 	}
 	if m.old.LostSince(rule, allowed.from) {
-		m.doubtTrigger(rule, int(g.fact))
+		m.doubtTrigger(rule, in.Trigger())
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
@@ -34,7 +34,7 @@ func (m *Monitor) date(e *event.Event) {
 
 // answeredAt returns the current event's own time, if it is known. As a trigger, one whose time is unknown counts from the earliest.
 func (m *Monitor) answeredAt() time.Time {
-	if m.wallClock != 0 && m.current.time.Equal(event.UnknownTime) {
+	if m.instances.WallClock() != 0 && m.current.time.Equal(event.UnknownTime) {
 		return time.Time{}
 	}
 	return m.current.time
@@ -58,21 +58,9 @@ func (m *Monitor) noteWallClock(e *event.Event) {
 		return
 	}
 	zero := min(sent.Sub(time.Unix(0, 0)), Forever/2) - min(cmp.Or(e.Emitted, m.current.now)+e.Age, m.current.now)
-	if zero > m.wallClock+limits.AnswerSlack*3/4 {
-		m.commit(m.appendWallClock(zero))
+	if zero > m.instances.WallClock()+limits.AnswerSlack*3/4 {
+		m.commit(instance.AppendWallClock(m.tail(), zero))
 	}
-}
-
-func (m *Monitor) appendWallClock(zero time.Duration) []byte {
-	return codec.Uint(m.begin(tagWallClock), zero)
-}
-
-// dueOf returns the cluster time by which an answer with no time of its own must arrive for a trigger that has one.
-func (m *Monitor) dueOf(rule *rules.Rule, g *instanceGroup) time.Duration {
-	if m.wallClock == 0 || g.triggered.IsZero() {
-		return Forever
-	}
-	return g.triggered.Add(cmp.Or(g.stated, rule.Within)).Sub(time.Unix(0, int64(m.wallClock)))
 }
 
 // MayTurnLate returns a test of whether it could matter if an event had really arrived as late as some time.
@@ -80,16 +68,16 @@ func (m *Monitor) dueOf(rule *rules.Rule, g *instanceGroup) time.Duration {
 func (m *Monitor) MayTurnLate(latest time.Duration) func(*event.Event) bool {
 	missed := m.missesADeadline(latest)
 	lastDue := sync.OnceValues(func() (last time.Duration, found bool) {
-		for i, g := range m.instances.openFrom(0) {
+		for in := range m.instances.Open() {
 			m.work.Visit(1)
-			if due := m.dueOf(m.rules.Rules[g.rules[i-g.first]], g); isLate(latest, due) && (!found || due > last) {
+			if due := in.Due(); isLate(latest, due) && (!found || due > last) {
 				last, found = due, true
 			}
 		}
 		return last, found
 	})
 	return func(e *event.Event) bool {
-		if missed || m.wallClock == 0 || e.Replayed && !e.Instant().IsZero() {
+		if missed || m.instances.WallClock() == 0 || e.Replayed && !e.Instant().IsZero() {
 			return missed
 		}
 		due, found := lastDue()
@@ -100,13 +88,10 @@ func (m *Monitor) MayTurnLate(latest time.Duration) func(*event.Event) bool {
 // HidesStamp reports whether an event's stamp may count against a cutoff that is not near the monitor's deadline, or not known yet.
 func (m *Monitor) HidesStamp(e *event.Event) bool {
 	typ := m.rules.Type(e.Type)
-	return isAnswerType(typ) && (m.answersBacklog(typ) || m.instances.mostEarly >= LongestPause || !m.HasPast(e))
+	return isAnswerType(typ) && (m.answersBacklog(typ) || m.instances.MostEarly() >= LongestPause || !m.HasPast(e))
 }
 
-// expectsBacklog reports whether a connector is known that may send a trigger whose time has run out.
-func (m *Monitor) expectsBacklog() bool { return m.rules.MayHaveBacklog() }
-
-// answersBacklog reports whether events of a type may answer such a trigger though they are ready before it. Its connector may be yet to start.
+// answersBacklog reports whether events of a type may answer a connector's trigger though they are ready before it. Its connector may be yet to start.
 func (m *Monitor) answersBacklog(typ *rules.Type) bool {
 	return slices.ContainsFunc(typ.Roles, func(role *rules.Role) bool { return role.Use == rules.AsAwaited && role.Rule.AnyOrder })
 }

@@ -6,6 +6,7 @@ import (
 	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/effort"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -55,8 +56,8 @@ func (s settler) findBeside() {
 func (s settler) markIfSettled(rule *rules.Rule) {
 	c, x := &s.current, s.doubts.of(rule.Index)
 	if c.beside.Meets(x.anchors) || x.flags&reliant != 0 && c.beside.Meets(s.doubts.settled) {
-		s.markInDoubt(rule, "event ", name(c.id), " may lie in the past of an unsure event, but came only after that doubt had settled, so rule ",
-			clip(rule.Name), " has been judged without it")
+		s.markInDoubt(rule, "event ", wording.Name(c.id), " may lie in the past of an unsure event, but came only after that doubt had settled, so rule ",
+			wording.Clip(rule.Name), " has been judged without it")
 	}
 }
 
@@ -144,7 +145,7 @@ func (s settler) sayBeside(rule *rules.Rule) bool {
 	case f != none:
 		s.sayNeighbour(f)
 	case found || s.doubts.of(rule.Index).flags&knotted != 0:
-		s.out.say("it", MayHaveMorePast, ", and some events that the rule looks for have no recorded order")
+		s.out.Say("it", MayHaveMorePast, ", and some events that the rule looks for have no recorded order")
 		s.blameDoubt()
 	default:
 		return false
@@ -157,8 +158,8 @@ const NothingOrders = ", and nothing orders it with "
 
 // sayNeighbour names one that is beside a trigger: a fact, or the current event.
 func (s settler) sayNeighbour(f int) {
-	s.out.say("it", MayHaveMorePast, NothingOrders)
-	s.sayEvent(f)
+	s.out.Say("it", MayHaveMorePast, NothingOrders)
+	s.out.SayEvent(f)
 	s.blameDoubt()
 }
 

@@ -61,10 +61,10 @@ func (m *Monitor) compact() {
 	for _, v := range m.owed {
 		m.log = m.appendOwed(v)
 	}
-	for rule := range m.instances.withdrawn.Members() {
+	for rule := range m.withdrawn.Members() {
 		m.log = codec.Uint(m.begin(tagWithdrawn), rule)
 	}
-	for rule := range m.instances.decided.Members() {
+	for rule := range m.decided.Members() {
 		m.log = codec.Uint(m.begin(tagDecided), rule)
 	}
 	for _, memo := range m.memos {

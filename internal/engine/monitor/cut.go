@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/cut"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -116,23 +117,23 @@ func (m *Monitor) regainSight() {
 func (m *Monitor) evict(rule *rules.Rule, i, trigger int) {
 	const message = "the key has too many triggers that wait for an answer"
 	m.markFor(rule, verdict.Limit, message)
-	m.out.say(message)
-	m.out.finding.Record = m.instances.groupOf(i).record
+	m.out.Say(message)
+	m.out.SetRecord(m.instances.At(i).Record())
 	if !(settler{m}).takes(rule, m.history.placeOf(trigger), verdict.Inconclusive, verdict.Limit) {
-		m.commit(m.appendOwed(owed{rule.Index, m.history.placeOf(trigger), verdict.Inconclusive, verdict.Limit, m.out.putAside()}))
+		m.commit(m.appendOwed(owed{rule.Index, m.history.placeOf(trigger), verdict.Inconclusive, verdict.Limit, m.out.PutAside()}))
 	}
 	m.settle(i)
 }
 
 // cutOff marks the monitor because a rule needs what a cut has taken, and returns the message.
 func (m *Monitor) cutOff(rule *rules.Rule) string {
-	message := "rule " + clip(rule.Name) + " needs old history of the key that the monitor no longer has"
+	message := "rule " + wording.Clip(rule.Name) + " needs old history of the key that the monitor no longer has"
 	m.markFor(rule, verdict.Limit, message)
 	return message
 }
 
 func (m *Monitor) giveCutOff(rule *rules.Rule) {
-	m.out.say(m.cutOff(rule))
+	m.out.Say(m.cutOff(rule))
 	m.give(rule, m.current.id, verdict.Inconclusive, verdict.Limit)
 }
 

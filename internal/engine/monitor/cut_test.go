@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/known"
@@ -216,7 +217,7 @@ func TestADenseHistoryIsCutExactly(t *testing.T) {
 		for s := range sources {
 			e := newEvent(fmt.Sprint("s", round, "-", s), 1, "a", fmt.Sprintf(`{"n":%d}`, round*sources+1), before...)
 			m.Fold(&e, 0, timeout)
-			wantVerdicts(t, m, "r0 "+name(e.ID)+" satisfied")
+			wantVerdicts(t, m, "r0 "+wording.Name(e.ID)+" satisfied")
 			ids = append(ids, e.ID)
 		}
 		before = ids

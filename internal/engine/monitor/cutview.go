@@ -48,14 +48,15 @@ func (v cutView) LacksFacts(rule *rules.Rule) bool         { return v.m.flagsOf(
 func (v cutView) Tracks(rule *rules.Rule) bool             { return v.m.tracks(rule) }
 func (v cutView) LeavesOut(rule *rules.Rule) bool          { return v.m.leavesOut(rule) }
 func (v cutView) Pay()                                     { v.m.pay() }
-func (v cutView) CountOpen() int                           { return v.m.instances.count }
+func (v cutView) CountOpen() int                           { return v.m.instances.Count() }
 func (v cutView) Evict(in cut.Instance)                    { v.m.evict(in.Rule, in.Number, in.Trigger) }
-func (v cutView) Missed(in cut.Instance, f int) bool       { return v.m.missed(in.Rule, in.Number, f) }
+func (v cutView) Missed(in cut.Instance, f int) bool {
+	return v.m.missed(v.m.instances.At(in.Number), f)
+}
 
 func (v cutView) Open(yield func(cut.Instance) bool) {
-	all := &v.m.instances
-	for i, g := range all.openFrom(all.first) {
-		if g.fact != none && !yield(cut.Instance{Number: i, Trigger: int(g.fact), Rule: v.m.rules.Rules[g.rules[i-g.first]], Awaits: all.awaits(i)}) {
+	for in := range v.m.instances.Open() {
+		if in.Trigger() != none && !yield(cut.Instance{Number: in.Number, Trigger: in.Trigger(), Rule: in.Rule(), Awaits: in.Awaits()}) {
 			return
 		}
 	}
@@ -91,10 +92,10 @@ func (v cutView) Needed(yield func(cut.Need) bool) {
 }
 
 func (v cutView) Late() (facts bitset.Set) {
-	earliest := v.m.lateFrom()
-	for _, l := range v.m.instances.late {
-		if l.arrived != 0 && isLate(l.arrived, earliest) {
-			facts.Add(l.fact)
+	earliest := v.m.instances.EarliestCutoff()
+	for _, l := range v.m.instances.Late() {
+		if l.Emitted != 0 && isLate(l.Emitted, earliest) {
+			facts.Add(l.Fact)
 		}
 	}
 	return facts

@@ -2,11 +2,10 @@ package monitor
 
 import (
 	"fmt"
-	"math"
-	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/piece"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
@@ -17,7 +16,6 @@ const (
 	maxLog = 1 << 30
 	// digestGarbage is about what a compaction saves for a digest that is no longer needed.
 	digestGarbage = 7
-	originGarbage = 16 // likewise
 )
 
 // decode applies the records of the log that have not been applied yet.
@@ -236,64 +234,43 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		if at, ok := m.decodeAbsent(r); ok {
 			m.waiting.addDrop(at)
 		}
-	case tagOpen, tagAnswered:
-		m.decodeOpen(r, tag)
-	case tagSettle:
-		if i := index(r, m.instances.size); i != none {
-			m.instances.settle(i)
-			if m.garbage += 6; m.instances.recording {
-				m.garbage += len(m.instances.groupOf(i).record)
-			}
-		}
+	case instance.TagOpen, instance.TagAnswered, instance.TagOpenMany, instance.TagSettle, instance.TagAnswers, instance.TagLate, instance.TagWallClock:
+		m.garbage += m.instances.Read(r, tag, &m.prefix, factsOf{m})
+	case instance.TagTime, instance.TagStated, instance.TagEarly, instance.TagRecorded:
+		m.prefix.Read(r, tag)
 	case tagDecided:
 		if i := index(r, len(m.rules.Rules)); i != none {
-			m.instances.decided.Add(i)
+			m.decided.Add(i)
 		}
 	case tagWithdrawn:
 		if i := index(r, len(m.rules.Rules)); i != none {
-			m.instances.withdrawn.Add(i)
+			m.withdrawn.Add(i)
 		}
-	case tagOpenMany:
-		m.decodeOpenMany(r)
-	case tagAnswers:
-		m.decodeAnswers(r)
 	case tagOwed:
 		m.decodeOwed(r)
 	case tagPaid:
 		m.decodePaid(r)
-	case tagTime:
-		m.nextTime = time.Unix(int64(r.Uint()), int64(r.Below(int(time.Second))))
 	case tagUnsure:
 		m.decodeUnsure(r)
 	case tagAsk:
 		m.decodeAsk(r)
 	case tagAskAt:
-		m.questions.askAt = max(decodeDeadline(r), 1)
+		m.questions.askAt = max(instance.ReadDeadline(r), 1)
 		m.garbage += 6
 	case tagMemo:
 		m.memos = append(m.memos, r.Bytes())
 	case tagRelink:
 		m.decodeRelink(r)
 	case tagLate:
-		m.nextLate = decodeDeadline(r)
-	case tagStated:
-		m.instances.nextStated = decodeDeadline(r)
-	case tagRecorded:
-		m.instances.nextRecord, m.instances.recording = r.View(), true
+		m.nextLate = instance.ReadDeadline(r)
 	case tagOrigin:
 		m.skipOrigins(r, 1)
 	case tagOrigins:
 		m.skipOrigins(r, r.Count())
-	case tagEarly:
-		m.instances.nextEarly = time.Duration(r.Below(int(Forever/time.Millisecond))) * time.Millisecond
 	case tagExtended:
 		m.decodeExtended(r)
 	case tagLostTriggers:
-		m.lost = lostDeadlines{decodeDeadline(r), decodeDeadline(r), event.IDFilter(r.Fixed64())}
-	case tagWallClock:
-		m.wallClock = decodeDeadline(r)
-	case tagLateFact:
-		m.decodeLateFact(r)
+		m.lost = lostDeadlines{instance.ReadDeadline(r), instance.ReadDeadline(r), event.IDFilter(r.Fixed64())}
 	case tagSpent:
 		m.spent = append(m.spent, r.View())
 	case tagOlder:
@@ -347,29 +324,15 @@ func (m *Monitor) decodeAbsent(r *codec.Reader) (place, bool) {
 	return at, true
 }
 
-func decodeDeadline(r *codec.Reader) time.Duration {
-	d := r.Long()
-	if d > math.MaxInt64 {
-		r.Fail()
-	}
-	return time.Duration(d)
-}
-
-func (m *Monitor) takeTime() time.Time {
-	t := m.nextTime
-	m.nextTime = time.Time{}
-	return t
-}
-
 func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 	w := m.waiting.next()
-	w.start, w.time, w.emitted, w.earlier = m.offset(r)-1, m.takeTime(), m.nextLate, m.instances.nextEarly
-	m.nextLate, m.instances.nextEarly = 0, 0
+	w.start, w.time, w.emitted, w.earlier = m.offset(r)-1, m.prefix.Time, m.nextLate, m.prefix.Early
+	m.nextLate, m.prefix = 0, instance.Prefix{}
 	var ok bool
 	if w.at, ok = m.decodeAbsent(r); !ok {
 		return
 	}
-	w.digest, w.deadline = m.format.readDigest(r), decodeDeadline(r)
+	w.digest, w.deadline = m.format.readDigest(r), instance.ReadDeadline(r)
 	w.body.start = m.offset(r)
 	if i := r.Below(len(m.rules.Types) + 1); i > 0 {
 		typ := m.rules.Types[i-1]
@@ -389,7 +352,7 @@ func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 		return
 	}
 	if w.deadline != 0 {
-		m.timers.Push(timer{w.deadline, waiterTimer, len(m.waiting.waiters)})
+		m.waiting.timers.Push(timer{w.deadline, len(m.waiting.waiters)})
 	}
 	m.events++
 	m.waiting.enter()

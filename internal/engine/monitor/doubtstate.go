@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -153,7 +154,7 @@ func (d *doubtState) deadline() time.Duration {
 	if d.oldest() == 0 {
 		return 0
 	}
-	return max(later(d.oldest(), d.wait), d.retryAt, atOnce+1)
+	return max(instance.Later(d.oldest(), d.wait), d.retryAt, atOnce+1)
 }
 
 // rewind moves all times back. A compaction must follow.
@@ -164,11 +165,11 @@ func (d *doubtState) rewind(by time.Duration) {
 	}
 	for _, t := range times {
 		if *t != 0 {
-			*t = later(*t, -by)
+			*t = instance.Later(*t, -by)
 		}
 	}
 	for i, r := range d.raisers {
-		d.raisers[i] = raiser{later(r.at, -by), r.cause}
+		d.raisers[i] = raiser{instance.Later(r.at, -by), r.cause}
 	}
 }
 
@@ -236,7 +237,7 @@ func (s settler) decode(r *codec.Reader, tag byte) {
 	switch tag {
 	case tagDoubtStatus:
 		again, flags := d.flags != 0, doubtFlags(r.Byte())|tracked
-		d.doubtStatus = doubtStatus{flags, decodeDeadline(r), decodeDeadline(r), decodeDeadline(r), decodeDeadline(r), decodeDeadline(r), decodeDeadline(r)}
+		d.doubtStatus = doubtStatus{flags, instance.ReadDeadline(r), instance.ReadDeadline(r), instance.ReadDeadline(r), instance.ReadDeadline(r), instance.ReadDeadline(r), instance.ReadDeadline(r)}
 		if again {
 			s.garbage += int(s.offset(r) - start)
 		}
@@ -247,7 +248,7 @@ func (s settler) decode(r *codec.Reader, tag byte) {
 		if d.raisers == nil {
 			d.raisers = map[int]raiser{}
 		}
-		d.raisers[s.decodeWaiter(r)] = raiser{decodeDeadline(r), r.View()}
+		d.raisers[s.decodeWaiter(r)] = raiser{instance.ReadDeadline(r), r.View()}
 		s.garbage += int(s.offset(r) - start)
 	case tagRoot:
 		if f := index(r, len(s.history.facts)); f != none {
@@ -289,7 +290,7 @@ func (s settler) decodeHold(r *codec.Reader) {
 	if h.trigger.seq = r.Uint(); h.trigger.seq > 0 {
 		h.trigger.source = index(r, len(s.history.sources))
 	}
-	if h.since, h.giveUpAt, h.record = decodeDeadline(r), decodeDeadline(r), r.View(); r.Err() != nil || h.since == 0 {
+	if h.since, h.giveUpAt, h.record = instance.ReadDeadline(r), instance.ReadDeadline(r), r.View(); r.Err() != nil || h.since == 0 {
 		r.Fail()
 		return
 	}

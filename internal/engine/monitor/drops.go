@@ -4,6 +4,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/lists"
 	"rove.example/rove/internal/engine/effort"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -39,11 +40,11 @@ type doomedWaiter struct {
 // drop folds a notice about an event that has not arrived.
 func (m *Monitor) drop(id event.ID) {
 	if m.rules.Name == event.ProcessEntity {
-		m.mark(verdict.Dropped, "a process of the service "+clip(id.Source)+", has vanished, and nobody has delivered all of its ring: its last events may be lost, on any keys")
+		m.mark(verdict.Dropped, "a process of the service "+wording.Clip(id.Source)+", has vanished, and nobody has delivered all of its ring: its last events may be lost, on any keys")
 		m.raise(ended)
 		return
 	}
-	m.mark(verdict.Dropped, "event "+name(id)+" was dropped by its sender")
+	m.mark(verdict.Dropped, "event "+wording.Name(id)+" was dropped by its sender")
 	for !m.mayWait(1, len(id.Source)+recordOverhead) {
 		if !m.makeRoom() {
 			m.lapseNotice(id)
@@ -89,7 +90,7 @@ func (m *Monitor) findDoomed(closes bool) {
 			return
 		}
 		if d.todo = d.todo[:len(d.todo)-1]; x.deadline != 0 {
-			m.closeWaiter(t.waiter, verdict.Dropped, m.blameSource(t.cause.source, "its past has event "+name(m.history.id(t.cause))+", which was dropped"))
+			m.closeWaiter(t.waiter, verdict.Dropped, m.blameSource(t.cause.source, "its past has event "+wording.Name(m.history.id(t.cause))+", which was dropped"))
 		}
 		m.condemn(x.at, t.cause)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/engine/search"
 	"rove.example/rove/internal/model/event"
@@ -44,7 +45,7 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 }
 
 func (m *Monitor) decodeEarlier(r *codec.Reader) {
-	if i, arrived := m.decodeWaiter(r), decodeDeadline(r); r.Err() == nil {
+	if i, arrived := m.decodeWaiter(r), instance.ReadDeadline(r); r.Err() == nil {
 		w := &m.waiting.waiters[i]
 		w.emitted, w.earlier = arrived, max(w.earlier-(w.emitted-arrived), 0)
 	}
@@ -79,14 +80,14 @@ func (m *Monitor) answerAgain(e *event.Event, at place) {
 
 // countAgain has an event that was too late for an until instance count from an earlier arrival.
 func (m *Monitor) countAgain(at place, arrived time.Duration) {
-	k := slices.IndexFunc(m.instances.late, func(l lateFact) bool { return arrived < l.arrived && m.history.placeOf(l.fact) == at })
+	k := slices.IndexFunc(m.instances.Late(), func(l instance.Late) bool { return arrived < l.Emitted && m.history.placeOf(l.Fact) == at })
 	if k < 0 {
 		return
 	}
-	f := m.instances.late[k].fact
-	m.noteLate(lateFact{f, arrived})
+	f := m.instances.Late()[k].Fact
+	m.noteLate(f, arrived)
 	for _, role := range m.typeOf(f).KeptUntracked.Roles {
-		if isCounted(role) && m.instances.count > 0 && !m.isWithdrawn(role.Rule) && m.markOf(f, role.Index) == search.SureMark {
+		if isCounted(role) && m.instances.Count() > 0 && !m.isWithdrawn(role.Rule) && m.markOf(f, role.Index) == search.SureMark {
 			m.count(role, f)
 		}
 	}

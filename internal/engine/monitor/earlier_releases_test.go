@@ -1,10 +1,12 @@
 package monitor
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/known"
@@ -43,9 +45,11 @@ func TestAStoredLastNanosecondIsNoWholeDay(t *testing.T) {
 		m.Fold(&e, time.Second, timeout)
 	}
 	fold(1, "a", "2026-01-01T23:59:59.999999998Z")
-	m.instances.groups[0].triggered = m.instances.groups[0].triggered.Add(1)
-	m.compact()
-	m = load(t, m.rules, stateOf(m))
+	before, last := codec.Uint(nil, 999_999_998), codec.Uint(nil, 999_999_999)
+	if bytes.Count(stateOf(m), before) != 1 {
+		t.Fatal("the state does not have the time once")
+	}
+	m = load(t, m.rules, bytes.Replace(stateOf(m), before, last, 1))
 	fold(2, "b", "2026-01-02T00:30:00Z")
 	m.Expire(Forever)
 	known.Bug(t, firstInconclusive(m), "inconclusive: overdue")

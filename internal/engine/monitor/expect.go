@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/bitset"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/engine/search"
 )
@@ -33,27 +34,26 @@ func (x *triggerIndex) reset() {
 
 // triggersOf returns the index of such a rule, up to date.
 func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
-	for i, g := range m.instances.openFrom(m.derived.indexed) {
+	for in := range m.instances.OpenFrom(m.derived.indexed) {
 		if m.work.Visit(indexWork); m.work.Stopped() {
 			break
 		}
-		if g.fact != none && m.instances.awaits(i) {
-			of := m.rules.Rules[g.rules[i-g.first]]
-			x := &m.notesOn(of).triggers
-			x.allowed.add(int(g.fact), m.allowed(g, of))
-			for len(x.instances) <= int(g.fact) {
+		if f := in.Trigger(); f != none && in.Awaits() {
+			x := &m.notesOn(in.Rule()).triggers
+			x.allowed.add(f, m.allowed(in))
+			for len(x.instances) <= f {
 				x.instances = append(x.instances, none)
 			}
-			x.instances[g.fact] = int32(i)
+			x.instances[f] = int32(in.Number)
 		}
 	}
-	m.derived.indexed = m.instances.size
+	m.derived.indexed = m.instances.Size()
 	return &m.notesOn(rule).triggers
 }
 
 // open returns the open instance of fact f, which may be none, or else none.
-func (x *triggerIndex) open(all *instances, f int) int {
-	if uint(f) < uint(len(x.instances)) && x.instances[f] != none && all.awaits(int(x.instances[f])) {
+func (x *triggerIndex) open(all *instance.Table, f int) int {
+	if uint(f) < uint(len(x.instances)) && x.instances[f] != none && all.Awaits(int(x.instances[f])) {
 		return int(x.instances[f])
 	}
 	return none
@@ -62,7 +62,7 @@ func (x *triggerIndex) open(all *instances, f int) int {
 // judgeAwaited satisfies the open instances of an expect rule that the current event answers.
 func (m *Monitor) judgeAwaited(role *rules.Role) {
 	rule, s := role.Rule, &m.search
-	if m.instances.count == 0 {
+	if m.instances.Count() == 0 {
 		return
 	}
 	m.allowSearch(rule)
@@ -70,12 +70,12 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	s.Pick(0, role.Term, len(m.history.facts))
 	m.derived.answers = m.derived.answers[:0]
 	complete := true
-	if rule.Where == nil && !rule.AnyOrder && m.current.time.IsZero() && m.wallClock == 0 && !m.missesADeadline(m.current.emitted) && !m.history.AnySpelled() {
-		m.answerAll(m.triggersOf(rule), m.oldestOpen())
+	if rule.Where == nil && !rule.AnyOrder && m.current.time.IsZero() && m.instances.WallClock() == 0 && !m.missesADeadline(m.current.emitted) && !m.history.AnySpelled() {
+		m.answerAll(m.triggersOf(rule), m.instances.OldestTrigger())
 	} else {
 		complete = m.answerPassing(rule)
 	}
-	m.conclude(rule, func() { m.sayMatch(rule) }, m.derived.answers...)
+	m.conclude(rule, func() { m.out.SayMatch(rule) }, m.derived.answers...)
 	if !complete {
 		m.overran(rule)
 	}
@@ -118,7 +118,7 @@ func (m *Monitor) answerPassing(rule *rules.Rule) bool {
 		if s.Exhausted() {
 			return false
 		}
-		if m.tooLateFor(rule, i) || m.history.placeOf(f) == m.current.at { // a repeat may be the trigger itself
+		if m.tooLateFor(m.instances.At(i)) || m.history.placeOf(f) == m.current.at { // a repeat may be the trigger itself
 			continue
 		}
 		s.Pick(rules.Trigger, rule.When, f)
@@ -139,7 +139,7 @@ func isLate(emitted, cutoff time.Duration) bool { return emitted-limits.AnswerSl
 
 // MayBeLate reports whether an event that was emitted at a time can be too late for an open instance.
 func (m *Monitor) MayBeLate(emitted time.Duration) bool {
-	return m.missesADeadline(emitted) || m.instances.count > 0 && m.wallClock != 0
+	return m.missesADeadline(emitted) || m.instances.Count() > 0 && m.instances.WallClock() != 0
 }
 
 // TestsStamps is MayBeLate, but allows for the instances of triggers that are not ready yet.
@@ -151,19 +151,18 @@ func (m *Monitor) TestsStamps(emitted time.Duration) bool {
 
 // missesADeadline is MayBeLate for the triggers that have no time of their own.
 func (m *Monitor) missesADeadline(emitted time.Duration) bool {
-	if m.instances.count == 0 {
+	if m.instances.Count() == 0 {
 		return false
 	}
-	next := m.nextTimer().at
-	return next != 0 && isLate(emitted, next-m.instances.mostEarly)
+	next, _ := m.nextTimer()
+	return next.at != 0 && isLate(emitted, next.at-m.instances.MostEarly())
 }
 
 // tooLateFor reports whether the current event was emitted after an instance's time. The instance then stays open,
 // since a timely answer may still be on its way.
-func (m *Monitor) tooLateFor(rule *rules.Rule, i int) bool {
-	g := m.instances.groupOf(i)
-	if !g.triggered.IsZero() {
-		return m.excludes(g, rule, m.answeredAt()) || m.answeredAt().IsZero() && isLate(cmp.Or(m.current.emitted, m.current.now), m.dueOf(rule, g))
+func (m *Monitor) tooLateFor(in instance.Instance) bool {
+	if !in.Time().IsZero() {
+		return in.Excludes(m.answeredAt()) || m.answeredAt().IsZero() && isLate(cmp.Or(m.current.emitted, m.current.now), in.Due())
 	}
-	return isLate(m.current.emitted, m.instanceIn(g, i).cutoff())
+	return isLate(m.current.emitted, in.Cutoff())
 }

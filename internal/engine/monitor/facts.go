@@ -5,9 +5,11 @@ import (
 	"rove.example/rove/internal/engine/order"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/engine/search"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
 )
 
-// factsOf shows a monitor's facts, and its current event, to its search.
+// factsOf shows a monitor's facts, and its current event, to its search, its instances and its messages.
 type factsOf struct{ m *Monitor }
 
 func (x factsOf) Truth(term *rules.Term, f int, l search.Layer) rules.Truth {
@@ -42,7 +44,9 @@ func (x factsOf) StandIn(term *rules.Term, f int) search.StandIn {
 	return x.m.old.StandIn(term, f)
 }
 
-func (x factsOf) Service(f int) string                 { return x.m.serviceOf(f) }
+func (x factsOf) Count() int                           { return len(x.m.history.facts) }
+func (x factsOf) Type(f int) *rules.Type               { return x.m.typeOf(f) }
+func (x factsOf) Service(f int) string                 { return verdict.ServiceOf(x.ID(f).Source) }
 func (x factsOf) Doubted(term *rules.Term, f int) bool { return settler{x.m}.isDoubtedFact(term, f) }
 
 // valuesOf returns the attributes that a fact kept, for each of its type's paths.
@@ -104,4 +108,18 @@ func (m *Monitor) notesOn(rule *rules.Rule) *subjectNotes {
 		n.outsiders.Reset()
 	}
 	return n
+}
+
+func (x factsOf) ID(f int) event.ID {
+	if f < len(x.m.history.facts) {
+		return x.m.history.factID(f)
+	}
+	return x.m.current.id
+}
+
+func (x factsOf) Label(f int) string {
+	if f < len(x.m.history.facts) {
+		return x.m.typeOf(f).Label
+	}
+	return x.m.current.typ.Label
 }

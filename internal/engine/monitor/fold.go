@@ -7,8 +7,10 @@ import (
 
 	"rove.example/rove/internal/engine/bitset"
 	"rove.example/rove/internal/engine/effort"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/engine/search"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -54,12 +56,12 @@ type arrival struct {
 	// A trigger is judged warily, and then perhaps again as if it were sure. See judgeTrigger.
 	undecided, trusted bool
 
-	past    bitset.Set  // scratch memory for isNeighbour
-	read    bitset.Set  // for findRead
-	encoded []byte      // for writeWait
-	results []byte      // for that and writeReady
-	opened  []instance  // for await
-	digits  [2][20]byte // and for stamp
+	past    bitset.Set         // scratch memory for isNeighbour
+	read    bitset.Set         // for findRead
+	encoded []byte             // for writeWait
+	results []byte             // for that and writeReady
+	opened  []instance.Opening // for await
+	digits  [2][20]byte        // and for stamp
 }
 
 // recordOverhead is at least the size of a record without its names, values and edges.
@@ -90,7 +92,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 	if e.Resumes {
 		retired := m.readRow(m.rowOf(processRows, processOf(e.Source)))
 		if retired.lapses != nil && isEarlier(retired.broken, e.Source) {
-			m.lapse(retired.lapses.reason, "event "+name(e.ID)+" follows an event of "+clip(retired.broken)+neverReady)
+			m.lapse(retired.lapses.reason, "event "+wording.Name(e.ID)+" follows an event of "+wording.Clip(retired.broken)+neverReady)
 			return
 		}
 		c.edges = m.followForebears(m.earlierGenerations(c.edges, e.Source), e.Source, retired)
@@ -266,7 +268,7 @@ func (m *Monitor) admit() {
 		isFact = m.worthKeeping(own, isFact)
 	}
 	if isFact || len(c.steps) > 0 || c.newUncertainty {
-		blind = blind || h.full() || !m.fits(c.size()+c.linksSize()) || m.instances.count >= h.room*maxOpen && m.opensInstances()
+		blind = blind || h.full() || !m.fits(c.size()+c.linksSize()) || m.instances.Count() >= h.room*maxOpen && m.opensInstances()
 	}
 
 	switch {
@@ -325,7 +327,7 @@ func (m *Monitor) endInstances(reason verdict.Reason, message string) {
 	m.endUnseenInstances()
 	for _, role := range m.current.roles() {
 		if m.current.triggers(role) {
-			m.out.resume(message)
+			m.out.Resume(message)
 			m.give(role.Rule, m.current.id, verdict.Inconclusive, reason)
 		}
 	}

@@ -27,12 +27,12 @@ const UnknownGiven = "no match of given is sure: a guard or where"
 func (m *Monitor) giveUnknownGiven(rule *rules.Rule) {
 	switch id := m.current.id; {
 	case m.work.Exhausted():
-		m.out.say(m.overran(rule))
+		m.out.Say(m.overran(rule))
 		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
 	case m.mayLackPast(rule.Given):
 		m.giveUnsure(rule)
 	default:
-		m.out.say(UnknownGiven, unknownCause)
+		m.out.Say(UnknownGiven, unknownCause)
 		m.give(rule, id, verdict.Inconclusive, verdict.RuleError)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -92,7 +93,7 @@ func outcomes(verdicts []verdict.Verdict) (lines []string) {
 	for _, v := range verdicts {
 		line := v.Rule
 		if v.Trigger.Seq > 0 {
-			line += " " + name(v.Trigger)
+			line += " " + wording.Name(v.Trigger)
 		}
 		if v.Outcome == verdict.Inconclusive {
 			lines = append(lines, line+" "+v.Reason.String())

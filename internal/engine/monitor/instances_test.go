@@ -20,8 +20,8 @@ func TestOpenInstancesAreLightToLoad(t *testing.T) {
 	m.Fold(new(newEvent("x", 1, "a", "", event.ID{Source: "s", Seq: triggers})), 0, timeout)
 	state := stateOf(m)
 	m = load(t, m.rules, state)
-	if len(state) > 4*count*triggers || m.instances.size > count*triggers || len(m.timers) > 2*triggers {
-		t.Errorf("%d bytes give %d instances and %d timers", len(state), m.instances.size, len(m.timers))
+	if len(state) > 4*count*triggers || m.instances.Size() > count*triggers || m.instances.Timers() > 2*triggers {
+		t.Errorf("%d bytes give %d instances and %d timers", len(state), m.instances.Size(), m.instances.Timers())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -126,7 +127,7 @@ func (m *Monitor) lapseIfHopeless() bool {
 	c, h := &m.current, &m.history
 	for _, need := range append(c.edges, place{c.at.source, c.at.seq - 1}) {
 		if first, reason, found := h.lapsedBefore(need); found {
-			m.lapse(reason, "event "+name(c.id)+" follows "+name(h.id(first))+neverReady)
+			m.lapse(reason, "event "+wording.Name(c.id)+" follows "+wording.Name(h.id(first))+neverReady)
 			return true
 		}
 	}
@@ -141,7 +142,7 @@ const NoRoom = "the key has too many sources or unready events"
 
 func (m *Monitor) overflow() {
 	m.raise(overflowed)
-	m.lapse(verdict.Limit, NoRoom+", so event "+name(m.current.id)+" is not checked")
+	m.lapse(verdict.Limit, NoRoom+", so event "+wording.Name(m.current.id)+" is not checked")
 }
 
 // lapse takes in the current event as one that will never be ready.
@@ -189,7 +190,7 @@ func (m *Monitor) lapseNotice(id event.ID) {
 // doubtRepeat marks the monitor if an event that passes for a repeat may be new.
 func (m *Monitor) doubtRepeat(e *event.Event, at place, retired *retiree) {
 	if l := cmp.Or(retired.lapses, m.history.lapsesOf(at.source)); l.blurs(e.Seq) {
-		m.mark(verdict.Limit, "event "+name(e.ID)+" is not checked: its source has too many gaps to tell whether it has arrived before")
+		m.mark(verdict.Limit, "event "+wording.Name(e.ID)+" is not checked: its source has too many gaps to tell whether it has arrived before")
 	}
 }
 

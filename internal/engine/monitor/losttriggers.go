@@ -39,14 +39,14 @@ func (m *Monitor) filterOfOpen() event.IDFilter {
 	if len(m.questions.open) > 0 {
 		waiting = m.waiting.triggers
 	}
-	if m.instances.count+len(m.owed)+waiting > maxFiltered {
+	if m.instances.Count()+len(m.owed)+waiting > maxFiltered {
 		return 0
 	}
 	filter := event.NoIDs
-	if m.instances.count > 0 {
-		for _, g := range m.instances.openFrom(m.instances.first) {
-			if g.fact != none {
-				filter = filter.With(m.history.factID(int(g.fact)))
+	if m.instances.Count() > 0 {
+		for in := range m.instances.Open() {
+			if in.Trigger() != none {
+				filter = filter.With(m.history.factID(in.Trigger()))
 			}
 		}
 	}

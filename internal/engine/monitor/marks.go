@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -54,7 +56,7 @@ func (m *Monitor) BlameOverflow() {
 
 func (m *Monitor) mark(reason verdict.Reason, message string) {
 	if m.flags&marked == 0 && m.rules.Name != event.NotesEntity {
-		m.out.resume(message)
+		m.out.Resume(message)
 		m.give(nil, event.ID{}, verdict.Inconclusive, reason)
 	}
 	m.raise(marked)
@@ -78,7 +80,7 @@ func (m *Monitor) appendCause(c cause) []byte {
 
 func (m *Monitor) decodeCause(r *codec.Reader) {
 	start := m.offset(r) - 1
-	m.cause = cause{readReason(r), decodeDeadline(r)}
+	m.cause = cause{readReason(r), instance.ReadDeadline(r)}
 	m.garbage += int(m.offset(r) - start)
 }
 
@@ -107,7 +109,7 @@ func (m *Monitor) KeepSuspicion() { m.raise(suspected) }
 
 // SpentRules names the rules that give no further verdict with no trigger until they are renewed.
 func (m *Monitor) SpentRules() (names []string) {
-	for rule := range m.instances.decided.Members() {
+	for rule := range m.decided.Members() {
 		names = append(names, m.rules.Rules[rule].Name)
 	}
 	for _, name := range m.spent {
@@ -122,8 +124,8 @@ func (m *Monitor) SpentRules() (names []string) {
 // It rewrites the whole state.
 func (m *Monitor) RenewRules(names []string) {
 	for _, name := range names {
-		if rule := m.rules.Rule(name); rule != nil && m.instances.decided.Has(rule.Index) {
-			if m.instances.decided.Drop(rule.Index); m.ruleFlags != nil {
+		if rule := m.rules.Rule(name); rule != nil && m.decided.Has(rule.Index) {
+			if m.decided.Drop(rule.Index); m.ruleFlags != nil {
 				m.ruleFlags[rule.Index] &^= marked
 			}
 		}
@@ -160,7 +162,7 @@ func (m *Monitor) noteLoss(rule *rules.Rule) {
 		return
 	}
 	if reason, lost := m.loss(); lost {
-		m.markFor(rule, reason, "the key lacks some earlier events, so a match of rule "+clip(rule.Name)+" with event "+name(m.current.id)+" may go unseen")
+		m.markFor(rule, reason, "the key lacks some earlier events, so a match of rule "+wording.Clip(rule.Name)+" with event "+wording.Name(m.current.id)+" may go unseen")
 	}
 }
 
@@ -170,8 +172,8 @@ func (m *Monitor) noteLostRules() {
 		return
 	}
 	if m.flags&stranded != 0 || m.flags&pared == 0 && slices.ContainsFunc(m.current.roles(), func(role *rules.Role) bool {
-		return m.instances.withdrawn.Has(role.Rule.Index) && !role.Rule.Shadow && !m.rules.Withdrawn(role.Rule)
+		return m.withdrawn.Has(role.Rule.Index) && !role.Rule.Shadow && !m.rules.Withdrawn(role.Rule)
 	}) {
-		m.mark(verdict.NoStart, "event "+name(m.current.id)+" is not checked by a rule that this key could not take")
+		m.mark(verdict.NoStart, "event "+wording.Name(m.current.id)+" is not checked by a rule that this key could not take")
 	}
 }

@@ -62,7 +62,7 @@ func TestAKeyThatLacksARuleIsMarkedAgainOnceItsMarkHasExpired(t *testing.T) {
 		"an event waited in format 4": func(m *Monitor, next *rules.Entity) {
 			m.Adopt(next, 0)
 			m.mark(verdict.NoStart, "")
-			m.instances.withdrawn.Add(1)
+			m.withdrawn.Add(1)
 			m.compact()
 		},
 		"the state was too large": func(m *Monitor, next *rules.Entity) {

@@ -94,12 +94,12 @@ func (m *Monitor) seekTardy(role *rules.Role) {
 		}
 	}
 	looked := 0
-	for i, g := range m.instances.openFrom(m.instances.first) {
+	for in := range m.instances.Open() {
 		if looked++; !late || looked > maxTardy {
 			break
 		}
-		if int(g.rules[i-g.first]) == rule.Index && g.fact != none && m.instances.awaits(i) && m.tooLateFor(rule, i) {
-			try(int(g.fact))
+		if in.Rule().Index == rule.Index && in.Trigger() != none && in.Awaits() && m.tooLateFor(in) {
+			try(in.Trigger())
 		}
 	}
 	for _, f := range answered {
@@ -156,7 +156,7 @@ func (m *Monitor) appendTardy(t tardy) []byte {
 
 // compactTardy leaves out the answers whose instances have got other verdicts.
 func (m *Monitor) compactTardy() {
-	awaited := m.instances.count+len(m.owed)+len(m.doubts.open()) > 0
+	awaited := m.instances.Count()+len(m.owed)+len(m.doubts.open()) > 0
 	for _, t := range m.tardy {
 		if t.lateness&gaveOverdue != 0 || t.lateness != 0 && awaited {
 			m.log = m.appendTardy(t)

@@ -35,7 +35,7 @@ func (m *Monitor) pay() {
 	for len(m.owed) > 0 && !m.putsOff() {
 		v := m.owed[0]
 		if rule := m.rules.Rules[v.rule]; !m.isWithdrawn(rule) {
-			m.out.resume(v.message)
+			m.out.Resume(v.message)
 			m.emit(rule, m.history.id(v.trigger), v.outcome, v.reason)
 		}
 		m.commit(m.begin(tagPaid))

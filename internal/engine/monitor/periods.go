@@ -1,11 +1,10 @@
 package monitor
 
 import (
-	"cmp"
 	"math"
 	"time"
 
-	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/search"
 )
 
@@ -25,14 +24,14 @@ func periodOf(t time.Time) period {
 	return period{t.Unix(), t.Unix()}
 }
 
-// allowed covers the times that the group does not exclude for a rule.
-func (m *Monitor) allowed(g *instanceGroup, rule *rules.Rule) period {
-	p, within := allTime, cmp.Or(g.stated, rule.Within)
-	if g.triggered.IsZero() {
+// allowed covers the times that an instance does not exclude. A connector's backlog may bring a trigger long after its answer.
+func (m *Monitor) allowed(in instance.Instance) period {
+	p := allTime
+	if in.Time().IsZero() {
 		return p
 	}
-	if p.to = g.triggered.Add(within).Unix(); rule.AnyOrder && m.wallClock == 0 && !m.expectsBacklog() {
-		p.from = g.triggered.Add(-within).Unix()
+	if p.to = in.Time().Add(in.Within()).Unix(); in.Rule().AnyOrder && m.instances.WallClock() == 0 && !m.rules.MayHaveBacklog() {
+		p.from = in.Time().Add(-in.Within()).Unix()
 	}
 	return p
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/engine/piece"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -49,7 +50,7 @@ func TestVerdictsComeInPortions(t *testing.T) {
 			}
 		}
 		for seq := range uint64(triggers) {
-			if line := fmt.Sprintf("r0 %s %s", appendName(nil, event.ID{Source: source, Seq: seq + 1}), c.want); given[line] != 1 {
+			if line := fmt.Sprintf("r0 %s %s", wording.AppendName(nil, event.ID{Source: source, Seq: seq + 1}), c.want); given[line] != 1 {
 				t.Fatalf("%s: %q was given %d times", name, line, given[line])
 			}
 		}
@@ -103,14 +104,14 @@ func TestAnswersThatWaitShareTheirMessage(t *testing.T) {
 	for seq := 1; seq <= triggers; seq++ {
 		m.Fold(new(newEvent("s", seq, "t", "")), 0, timeout)
 	}
-	answer, given := newEvent(noise(maxQuoted), 1, "a", "", event.ID{Source: "s", Seq: triggers}), 0
+	answer, given := newEvent(noise(wording.MaxQuoted), 1, "a", "", event.ID{Source: "s", Seq: triggers}), 0
 	for result := Unfinished; result == Unfinished; {
 		m = load(t, m.rules, stateOf(m))
 		m.Portion(500_000)
 		result = m.Fold(&answer, 0, timeout)
 		for _, v := range m.Verdicts() {
 			given++
-			if v.Message != "matched a ("+name(answer.ID)+")" {
+			if v.Message != "matched a ("+wording.Name(answer.ID)+")" {
 				t.Fatalf("verdict %d says %q", given, v.Message)
 			}
 		}

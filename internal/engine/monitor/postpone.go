@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/instance"
 )
 
 // Rewind moves every deadline back by so much, for a clock that has gone back. It rewrites the whole state.
@@ -11,65 +12,30 @@ func (m *Monitor) Rewind(by time.Duration) {
 	for i := range m.waiting.waiters {
 		w := &m.waiting.waiters[i]
 		if w.deadline != 0 {
-			w.deadline = later(w.deadline, -by)
+			w.deadline = instance.Later(w.deadline, -by)
 		}
 		w.emitted = max(w.emitted-by, 0)
 	}
 	for i := range m.questions.open {
 		q := &m.questions.open[i]
-		q.since, q.arrived = later(q.since, -by), later(q.arrived, -by)
+		q.since, q.arrived = instance.Later(q.since, -by), instance.Later(q.arrived, -by)
 	}
 	m.lost.due, m.lost.until = max(m.lost.due-by, 0), max(m.lost.until-by, 0)
-	m.questions.askAt = later(m.questions.askAt, -by)
-	for i := range m.instances.groups {
-		g := &m.instances.groups[i]
-		g.start = later(g.start, -by)
-	}
+	m.questions.askAt = instance.Later(m.questions.askAt, -by)
+	m.instances.Rewind(by)
 	m.doubts.rewind(by)
-	if m.wallClock != 0 {
-		m.wallClock += by
-	}
-	for i := range m.instances.late {
-		l := &m.instances.late[i]
-		l.arrived = max(l.arrived-by, 0)
-	}
 	m.compact()
 }
 
 // Postpone has the deadlines that were set by a Fold at one time count from a later one, so that the time which
 // the fold took is not held against senders. It rewrites the whole state if there are any.
 func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {
-	moved := false
-	move := func(deadline *time.Duration, lengths ...time.Duration) {
-		for _, d := range lengths {
-			if *deadline == later(from, d) {
-				*deadline, moved = later(to, d), true
-				return
-			}
-		}
-	}
-	for i := range m.waiting.waiters {
-		if w := &m.waiting.waiters[i]; !w.left {
-			move(&w.deadline, pendingTimeout)
-		}
-	}
-	for i := range m.instances.groups {
-		g := &m.instances.groups[i]
-		before := g.start
-		switch {
-		case g.fact == none:
-			move(&g.start, min(pendingTimeout, doubtGrace))
-		case !g.triggered.IsZero():
-			move(&g.start, pendingTimeout)
-		case g.stated != 0:
-			move(&g.start, g.stated)
-		case len(g.rules) == 1:
-			move(&g.start, m.within(g.rules[0], g.triggered))
-		default:
-			move(&g.start, 0)
-		}
-		if g.fact != none && g.triggered.IsZero() && m.setting != InFormat5 { // an answer's time does not wait for the fold
-			g.early += g.start - before
+	moved := m.instances.Postpone(instance.Postponement{
+		From: from, To: to, OfDoubt: min(pendingTimeout, doubtGrace), OfTimed: pendingTimeout, KeepCutoffs: m.setting != InFormat5,
+	})
+	for _, w := range m.waiting.present() {
+		if w.deadline == instance.Later(from, pendingTimeout) {
+			w.deadline, moved = instance.Later(to, pendingTimeout), true
 		}
 	}
 	if moved {
@@ -101,7 +67,7 @@ func (m *Monitor) compactExtended() {
 }
 
 func (m *Monitor) decodeExtended(r *codec.Reader) {
-	if i, by := m.decodeWaiter(r), decodeDeadline(r); r.Err() == nil {
+	if i, by := m.decodeWaiter(r), instance.ReadDeadline(r); r.Err() == nil {
 		m.waiting.waiters[i].extended = by
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 )
@@ -66,7 +67,7 @@ func (m *Monitor) holdFrom() time.Duration {
 		arrived = min(arrived, q.arrived)
 	}
 	from := max(arrived-limits.AnswerSlack, 1)
-	if m.instances.count == 0 || slices.ContainsFunc(m.instances.doubts, m.instances.awaits) {
+	if m.instances.Count() == 0 || m.instances.AnyDoubt() {
 		return from
 	}
 	for i := range m.waiting.waiters {
@@ -127,13 +128,13 @@ func (m *Monitor) decodeWaiter(r *codec.Reader) int {
 }
 
 func (m *Monitor) decodeAsk(r *codec.Reader) {
-	q, x := &m.questions, question{m.decodeWaiter(r), decodeDeadline(r), decodeDeadline(r), r.Bytes()}
+	q, x := &m.questions, question{m.decodeWaiter(r), instance.ReadDeadline(r), instance.ReadDeadline(r), r.Bytes()}
 	i, found := q.find(x.waiter)
 	if r.Err() != nil || found {
 		r.Fail()
 		return
 	}
-	if at := later(x.since, limits.AskAtHome); len(q.open) == 0 || at < q.askAt {
+	if at := instance.Later(x.since, limits.AskAtHome); len(q.open) == 0 || at < q.askAt {
 		q.askAt = at
 	}
 	q.open = slices.Insert(q.open, i, x)
@@ -228,7 +229,7 @@ func (m *Monitor) expireQuestions(now time.Duration) {
 		if len(m.askedTogether()) < len(q.open) {
 			pause = limits.AskAtHome
 		}
-		m.commit(codec.Uint(m.begin(tagAskAt), later(now, pause)))
+		m.commit(codec.Uint(m.begin(tagAskAt), instance.Later(now, pause)))
 	}
 }
 

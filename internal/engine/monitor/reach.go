@@ -28,9 +28,9 @@ func (m *Monitor) Reach() (r Reach) {
 	} else if !slices.ContainsFunc(m.rules.Rules, func(rule *rules.Rule) bool { return rule.Given != nil }) {
 		return r
 	}
-	for i, g := range m.instances.openFrom(m.instances.first) {
-		if rule := m.rules.Rules[g.rules[i-g.first]]; (rule.Given != nil || m.HasCut()) && g.fact != none && len(r) < sources+maxReach {
-			at := m.history.placeOf(int(g.fact))
+	for in := range m.instances.Open() {
+		if rule := in.Rule(); (rule.Given != nil || m.HasCut()) && in.Trigger() != none && len(r) < sources+maxReach {
+			at := m.history.placeOf(in.Trigger())
 			r = append(codec.Fixed64(r, hashOfInstance(rule, event.ID{Source: m.history.sources[at.source].name, Seq: at.seq})), 0)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/effort"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/order"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
@@ -84,15 +85,15 @@ const (
 	stepBits = edgeBits | factBits
 )
 
-// The other tags, with what follows each.
+// The other tags, with what follows each. Package instance has some more.
 const (
 	tagFlags     = 0x80 + iota // the flags to add
 	tagSource                  // name, digest of seq 1
 	tagWait                    // source, seq, digest, deadline or 0, type+1 or 0, guards, values, count of edges, edges
 	tagClose                   // waiter: its instances have their verdicts
 	tagDrop                    // source, seq
-	tagOpen                    // rule, fact+1 or 0, deadline
-	tagSettle                  // instance
+	_                          // instance.TagOpen
+	_                          // instance.TagSettle
 	tagDecided                 // a rule whose instance with no trigger has its verdict
 	tagRun                     // source, count: more ready events that are not steps
 	tagAgain                   // count: more facts just like the latest step
@@ -100,13 +101,13 @@ const (
 	tagPiece                   // size, hash: the next piece
 	tagNameApart               // the piece that is a source's name, digest of seq 1
 	tagWaitApart               // as tagWait, with the number of a piece in place of the edges
-	tagAnswered                // as tagOpen, and the message of its verdict, or none to repeat the last such. Only releases up to 160ee38 wrote it
-	tagTime                    // seconds since 1970, nanoseconds: the time of the waiter or instance that comes next
+	_                          // instance.TagAnswered
+	_                          // instance.TagTime
 	tagWithdrawn               // a rule for which events have been left out
-	tagOpenMany                // fact, start, count, and for each instance how many rules further on its own is
+	_                          // instance.TagOpenMany
 	tagOwed                    // rule, source, seq, outcome, reason, message: a verdict that waits for a portion
 	tagPaid                    // nothing: the first such has been given
-	tagAnswers                 // message, count, and for each instance how much further on it is: they are satisfied
+	_                          // instance.TagAnswers
 	tagFiled                   // hash, and history.filed or 0: the next piece, which has digests
 	tagFolder                  // level, size, hash, and history.filed or 0: the next piece, which names the latest filed ones of the level below
 	tagInFolders               // count: the next pieces, which only folders name, or which a cut has made needless
@@ -120,14 +121,13 @@ const (
 )
 
 const (
-	tagStated       = 0xc0 + iota // the "within" that the trigger of the next instance states
-	tagLateFact                   // fact, when it was emitted
+	_               = 0xc0 + iota // instance.TagStated
+	_                             // instance.TagLate
 	tagUnstarted                  // source, seq: that event and the source's earlier ones follow no start
 	tagOrigin                     // hash, seq, time. Only format 5 wrote it, and it is skipped
 	tagOrigins                    // count, and that many of those
 	tagLostTriggers               // see lostDeadlines
 	tagExtended                   // source, seq, and by how much that waiter's deadline has been extended
-	tagEarly                      // the milliseconds of instance.early, for the next record of instances, or of waiter.earlier for the next waiter
 )
 
 const (
@@ -135,10 +135,6 @@ const (
 	tagSpent                   // the name of a former rule whose instance with no trigger has its verdict, and then inTrial if it was tried
 	tagOlder                   // count: the first waiters came before the present rules
 )
-
-const tagWallClock = 0xdc // see noteWallClock
-
-const tagRecorded = 0xd8 // the attributes that the rule of the next instance records of its trigger
 
 type flags uint32
 
@@ -173,13 +169,16 @@ const (
 	allFlags     = 1<<iota - 1
 )
 
-// begin returns the log with a new record's tag.
-func (m *Monitor) begin(tag byte) []byte {
+// tail returns the log, for records to be appended to it.
+func (m *Monitor) tail() []byte {
 	if len(m.log) == 0 {
-		return append(m.log, byte(m.format), tag)
+		return append(m.log, byte(m.format))
 	}
-	return append(withRoom(m.log, event.MaxBytes), tag)
+	return withRoom(m.log, event.MaxBytes)
 }
+
+// begin returns that with a new record's tag.
+func (m *Monitor) begin(tag byte) []byte { return append(m.tail(), tag) }
 
 // withRoom doubles a large log that has no room for n more bytes. Names and values keep the
 // buffers that it has outgrown alive, and with append's smaller steps those add up to four times its size.
@@ -296,22 +295,17 @@ func (m *Monitor) appendNameApart(piece int, first uint64) []byte {
 	return m.format.appendDigest(codec.Uint(m.begin(tagNameApart), piece), first)
 }
 
-// noteTime appends a time, unless it is zero, for the record that follows.
-func (m *Monitor) noteTime(t time.Time) {
-	if !t.IsZero() {
-		m.log = codec.Uint(codec.Uint(m.begin(tagTime), uint64(t.Unix())), t.Nanosecond())
-	}
-}
-
 // beginWait starts the record of an unready event, up to its deadline.
 func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline, emitted, earlier time.Duration, happened time.Time) []byte {
 	if earlier >= leastEarly {
-		m.log = codec.Uint(m.begin(tagEarly), earlier.Milliseconds())
+		m.log = (&instance.Prefix{Early: earlier}).Append(m.tail())
 	}
 	if emitted != 0 {
 		m.log = codec.Uint(m.begin(tagLate), emitted)
 	}
-	m.noteTime(happened)
+	if !happened.IsZero() {
+		m.log = (&instance.Prefix{Time: happened}).Append(m.tail())
+	}
 	return codec.Uint(m.format.appendDigest(appendPlace(m.begin(tag), at), digest), deadline)
 }
 
@@ -323,7 +317,7 @@ func (m *Monitor) writeWait(deadline time.Duration) {
 	tag, edges := m.encodeEdges(c.edges)
 	if m.setting == InFormat5 { // it keeps one time
 		if !isAnswerType(c.typ) && c.emitted != 0 {
-			c.emitted = later(c.emitted, -c.earlier)
+			c.emitted = instance.Later(c.emitted, -c.earlier)
 		}
 		c.earlier = 0
 	}

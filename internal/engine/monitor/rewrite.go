@@ -220,15 +220,7 @@ func (r *renumbering) renumberFacts() {
 	}
 	r.history.facts = kept
 	r.doubts.renumber(r.plan.NewStandIn, r.newPlace)
-	for i := range r.instances.groups {
-		if g := &r.instances.groups[i]; g.fact != none {
-			g.fact = int32(r.plan.NewFact(int(g.fact)))
-		}
-	}
-	r.instances.late = slices.DeleteFunc(r.instances.late, func(l lateFact) bool { return r.plan.NewFact(l.fact) == none })
-	for i := range r.instances.late {
-		r.instances.late[i].fact = r.plan.NewFact(r.instances.late[i].fact)
-	}
+	r.instances.Renumber(r.plan.NewFact)
 }
 
 // dropNeedlessPieces stops naming those that nothing refers to any more.

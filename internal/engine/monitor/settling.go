@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/engine/search"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
@@ -116,8 +118,8 @@ func (s settler) update(status doubtStatus) {
 
 // noteCause is due before the status tells of the doubt.
 func (s settler) noteCause(cause string) {
-	if d := &s.doubts; clip(cause) != d.cause && (d.cause == "" || d.raised == 0 && d.flags&lasting == 0) {
-		s.commit(codec.Bytes(s.begin(tagDoubtCause), clip(cause)))
+	if d := &s.doubts; wording.Clip(cause) != d.cause && (d.cause == "" || d.raised == 0 && d.flags&lasting == 0) {
+		s.commit(codec.Bytes(s.begin(tagDoubtCause), wording.Clip(cause)))
 	}
 }
 
@@ -266,18 +268,18 @@ func (s settler) judgeAgain(role *rules.Role, guard rules.Truth) rules.Truth {
 func (s settler) holdsMatch(role *rules.Role) bool {
 	rule := role.Rule
 	sure := !s.doubtsMatch(role) || s.findSureMatch(role)
-	s.sayMatch(rule)
-	switch s.blameMatch(rule); {
+	s.out.SayMatch(rule)
+	switch s.out.BlameMatch(rule); {
 	case sure:
 		return false
 	case !s.maySettle(rule) || s.doubts.of(rule.Index).flags&knotted != 0:
-		s.out.putAside()
+		s.out.PutAside()
 		s.markUnseenMatch(rule, "an event")
 	case s.doubts.raised == 0:
 		s.raiseFor(rule, reliant)
 		return false
 	case s.doubts.holdsMatchOf(rule.Index):
-		s.out.putAside()
+		s.out.PutAside()
 	default:
 		s.hold(holdKey{rule: rule.Index}, "")
 		s.fill(len(s.doubts.holds)-1, asRecorded, verdict.Violated, verdict.Match)
@@ -287,15 +289,15 @@ func (s settler) holdsMatch(role *rules.Role) bool {
 
 func (s settler) hold(key holdKey, record string) {
 	c, d := &s.current, &s.doubts
-	giveUpAt := max(later(c.now, c.timeout), later(later(d.raised, d.wait), rollCall))
+	giveUpAt := max(instance.Later(c.now, c.timeout), instance.Later(instance.Later(d.raised, d.wait), rollCall))
 	h := hold{holdKey: key, fact: len(s.history.facts), since: d.raised, giveUpAt: giveUpAt, record: record}
 	s.commit(h.append(s.begin(tagHold)))
 }
 
 // fill gives a hold the message being written.
 func (s settler) fill(number int, content holdContent, outcome verdict.Outcome, reason verdict.Reason) {
-	s.out.finding.Record = ""
-	h := hold{content: content, outcome: outcome, reason: reason, message: s.out.putAside()}
+	s.out.SetRecord("")
+	h := hold{content: content, outcome: outcome, reason: reason, message: s.out.PutAside()}
 	s.commit(h.appendContent(s.begin(tagFill), number))
 }
 
@@ -306,7 +308,7 @@ func (s settler) takes(rule *rules.Rule, trigger place, outcome verdict.Outcome,
 	if found && d.holds[i].content == noVerdict {
 		s.fill(i, asRecorded, outcome, reason)
 	} else if found {
-		s.out.putAside()
+		s.out.PutAside()
 	}
 	return found
 }
@@ -383,7 +385,7 @@ func (s settler) hasSourceOrProcess(name string) bool {
 
 func (s settler) retry(now time.Duration) {
 	d, status := &s.doubts, s.doubts.doubtStatus
-	status.retryAt = later(now, min(max((now-later(d.oldest(), d.wait))/2, leastRetry), mostRetry))
+	status.retryAt = instance.Later(now, min(max((now-instance.Later(d.oldest(), d.wait))/2, leastRetry), mostRetry))
 	if open := d.open(); len(open) > 0 {
 		status.retryAt = min(status.retryAt, open[0].giveUpAt)
 	}
@@ -401,11 +403,11 @@ func (s settler) release(h hold, hearing cluster.Hearing) {
 		s.raiseFor(rule, reliant)
 	}
 	switch {
-	case h.content == void || s.isWithdrawn(rule) || h.trigger.seq == 0 && s.instances.decided.Has(h.rule):
+	case h.content == void || s.isWithdrawn(rule) || h.trigger.seq == 0 && s.decided.Has(h.rule):
 	case h.trigger.seq == 0 && (!settles || s.doubts.of(h.rule).flags&knotted != 0):
 		s.markNow(rule, "an event")
 	case settles && h.content == asRecorded, h.content == spoiled && !s.isMarked():
-		s.out.resume(h.message)
+		s.out.Resume(h.message)
 		s.giveHeld(h, h.outcome, h.reason)
 		s.out.verdicts[len(s.out.verdicts)-1].Settled = settles
 	case !settles:
@@ -422,7 +424,7 @@ func (s settler) giveHeld(h hold, outcome verdict.Outcome, reason verdict.Reason
 		s.endNever(rule)
 		return
 	}
-	s.out.finding.Record = h.record
+	s.out.SetRecord(h.record)
 	s.emit(rule, s.history.id(h.trigger), outcome, reason)
 	if rule.Waits() && h.fact < len(s.history.facts) && s.history.placeOf(h.fact) == h.trigger {
 		if i := s.triggersOf(rule).open(&s.instances, h.fact); i != none {
@@ -433,9 +435,9 @@ func (s settler) giveHeld(h hold, outcome verdict.Outcome, reason verdict.Reason
 
 // sayUndecided writes the message of a trigger whose doubt does not settle.
 func (s settler) sayUndecided(unheard bool) {
-	s.out.say(undecided)
+	s.out.Say(undecided)
 	if unheard {
-		s.out.say("; ", NotAllHeard)
+		s.out.Say("; ", NotAllHeard)
 	}
 	s.blameDoubt()
 }
@@ -451,8 +453,8 @@ func (s settler) blameDoubt() {
 	if s.inFormat5() {
 		return
 	}
-	if s.out.blame(verdict.Doubt, s.doubts.cause); s.doubts.cause != "" {
-		s.out.say(BeganAt, s.doubts.cause)
+	if s.out.Blame(verdict.Doubt, s.doubts.cause); s.doubts.cause != "" {
+		s.out.Say(BeganAt, s.doubts.cause)
 	}
 }
 
@@ -466,14 +468,14 @@ func (s settler) markUnseenMatch(rule *rules.Rule, subject string) {
 }
 
 func (s settler) markNow(rule *rules.Rule, subject string) {
-	s.markInDoubt(rule, subject, MayHaveMorePast, ", so a match of rule ", clip(rule.Name), " may go unseen")
+	s.markInDoubt(rule, subject, MayHaveMorePast, ", so a match of rule ", wording.Clip(rule.Name), " may go unseen")
 }
 
 // markInDoubt is markFor with the doubt's cause.
 func (s settler) markInDoubt(rule *rules.Rule, message ...string) {
-	s.out.say(message...)
+	s.out.Say(message...)
 	s.blameDoubt()
-	s.markFor(rule, s.reason(), s.out.putAside())
+	s.markFor(rule, s.reason(), s.out.PutAside())
 }
 
 // part ends the holds of rules that have no heir. It reports false if the portion has no room for all.
@@ -488,7 +490,7 @@ func (s settler) part(a *adoption) bool {
 		case h.trigger.seq == 0:
 			s.markLate(rule)
 		default:
-			s.out.say(CameLate)
+			s.out.Say(CameLate)
 			s.giveHeld(h, verdict.Inconclusive, verdict.NoStart)
 		}
 		s.fill(s.doubts.released+i, void, 0, 0)

@@ -1,10 +1,10 @@
 package monitor
 
 import (
-	"time"
-
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/instance"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -73,7 +73,7 @@ func (m *Monitor) markFor(rule *rules.Rule, reason verdict.Reason, message strin
 		m.mark(reason, message)
 	case (rule.Kind == rules.Never || rule.Unordered) && !m.isMarkedFor(rule):
 		if !m.isTried(rule) {
-			m.out.resume(message)
+			m.out.Resume(message)
 			m.give(rule, event.ID{}, verdict.Inconclusive, reason)
 		}
 		m.decide(rule)
@@ -83,14 +83,14 @@ func (m *Monitor) markFor(rule *rules.Rule, reason verdict.Reason, message strin
 
 // isMarkedFor reports whether markFor would say nothing new.
 func (m *Monitor) isMarkedFor(rule *rules.Rule) bool {
-	return m.flags&marked != 0 && m.hasFreshCause() && !rule.Shadow || m.instances.decided.Has(rule.Index)
+	return m.flags&marked != 0 && m.hasFreshCause() && !rule.Shadow || m.decided.Has(rule.Index)
 }
 
 // doubt has markFor called for a rule, unless its instance with no trigger is decided soon.
 func (m *Monitor) doubt(rule *rules.Rule) {
-	if c := &m.current; !m.isMarkedFor(rule) && m.instances.doubt(rule) == none {
-		doubt := instance{rule: int32(rule.Index), fact: none, deadline: later(c.now, min(c.timeout, doubtGrace))}
-		m.commit(m.appendInstances([]instance{doubt}, time.Time{}))
+	if c := &m.current; !m.isMarkedFor(rule) && m.instances.Doubt(rule) == none {
+		doubt := instance.Opening{Rule: rule, Trigger: none, Deadline: instance.Later(c.now, min(c.timeout, doubtGrace))}
+		m.commit(instance.AppendOpen(m.tail(), []instance.Opening{doubt}))
 	}
 }
 
@@ -102,6 +102,6 @@ func (m *Monitor) expireDoubt(rule *rules.Rule) {
 	case rule.Shadow && (m.history.unsure || m.rules.MayMiss(rule)) || rule.Kind != rules.Never:
 		settler{m}.markInDoubt(rule, "an event", MayHaveMorePast, ", so a match may go unseen")
 	default:
-		m.markFor(rule, verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
+		m.markFor(rule, verdict.RuleError, "rule "+wording.Clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
 	}
 }

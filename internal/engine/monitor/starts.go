@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/wording"
 )
 
 // An event is unstarted if its entity has "starts", and it neither is nor follows such an event. Until the first start
@@ -56,13 +57,13 @@ func (m *Monitor) compactUnstarted() {
 
 func (m *Monitor) sayNoStart(rule *rules.Rule) {
 	if m.isLate(rule) {
-		m.out.say(CameLate)
+		m.out.Say(CameLate)
 		return
 	}
 	separator := "it follows no "
 	for _, name := range m.rules.Starts {
-		m.out.say(separator, clip(m.rules.Type(name).Label))
+		m.out.Say(separator, wording.Clip(m.rules.Type(name).Label))
 		separator = " or "
 	}
-	m.out.say(", so the key may be older than its record")
+	m.out.Say(", so the key may be older than its record")
 }

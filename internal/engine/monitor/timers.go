@@ -1,61 +1,35 @@
 package monitor
 
 import (
-	"cmp"
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
 )
 
-type timerKind uint8
-
-const (
-	instanceTimer timerKind = iota
-	waiterTimer
-)
-
-// timer is the deadline of an open instance or of a waiter.
+// timer is the deadline of a waiter, or of an open instance.
 type timer struct {
 	at    time.Duration
-	kind  timerKind
 	index int
 }
 
-func (t timer) Before(u timer) bool {
-	return cmp.Or(cmp.Compare(t.at, u.at), cmp.Compare(t.kind, u.kind), cmp.Compare(t.index, u.index)) < 0
-}
+func (t timer) Before(u timer) bool { return t.at < u.at || t.at == u.at && t.index < u.index }
 
-// later returns the deadline that lies d after now. It is never 0, which means none.
-func later(now, d time.Duration) time.Duration {
-	if d > 0 && now > Forever-d {
-		return Forever
+// nextTimer returns the earliest timer that still counts, or the zero timer. An instance's goes first.
+func (m *Monitor) nextTimer() (t timer, ofWaiter bool) {
+	w := &m.waiting
+	for len(w.timers) > 0 && w.waiters[w.timers[0].index].deadline == 0 {
+		w.timers.Pop()
 	}
-	return max(now+d, 1)
-}
-
-// nextTimer returns the earliest timer that still counts, or the zero timer.
-func (m *Monitor) nextTimer() timer {
-	for len(m.timers) > 0 {
-		t := m.timers[0]
-		if t.kind == waiterTimer {
-			if m.waiting.waiters[t.index].deadline != 0 {
-				return t
-			}
-			m.timers.Pop()
-			continue
-		}
-		if m.instances.awaits(t.index) {
-			return t
-		}
-		m.timers.Pop()
-		m.renewTimer(t)
+	if t.at, t.index = m.instances.Next(); len(w.timers) > 0 && (t.at == 0 || w.timers[0].at < t.at) {
+		return w.timers[0], true
 	}
-	return timer{}
+	return t, false
 }
 
 // nextDeadline returns when Expire has work next, or 0.
 func (m *Monitor) nextDeadline() time.Duration {
-	at, q := m.nextTimer().at, &m.questions
+	next, _ := m.nextTimer()
+	at, q := next.at, &m.questions
 	if settles := m.doubts.deadline(); settles != 0 && (at == 0 || settles < at) {
 		at = settles
 	}
@@ -79,9 +53,9 @@ func (m *Monitor) Expire(now time.Duration) {
 		now = min(now, m.holdFrom()-1)
 	}
 	gaps := gaps{began: m.work.Visited()}
-	for t := m.nextTimer(); t.at != 0 && t.at <= now && !m.putsOff(); t = m.nextTimer() {
-		if t.kind == instanceTimer {
-			m.expireInstance(t.index)
+	for t, ofWaiter := m.nextTimer(); t.at != 0 && t.at <= now && !m.putsOff(); t, ofWaiter = m.nextTimer() {
+		if !ofWaiter {
+			m.expireInstance(m.instances.At(t.index))
 			continue
 		}
 		if m.portion > 0 && m.work.Visited()-gaps.began > expiryWork {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
@@ -47,7 +48,7 @@ func (m *Monitor) standInFor(e *event.Event, twin event.ID) (_ *event.Event, sam
 	again := *e
 	again.ID = twin
 	if at, retired := m.locate(twin); m.conflicts(&again, at, &retired) {
-		m.mark(verdict.Conflict, "event "+name(twin)+" arrived again as "+name(e.ID)+" with another type, after or attrs; the first one stands")
+		m.mark(verdict.Conflict, "event "+wording.Name(twin)+" arrived again as "+wording.Name(e.ID)+" with another type, after or attrs; the first one stands")
 		return nil, false
 	}
 	again.ID, again.Type, again.After = e.ID, event.JoinType, event.JoinIDs(e.After, []event.ID{twin})

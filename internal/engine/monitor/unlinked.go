@@ -37,18 +37,18 @@ func (m *Monitor) judgeLinkable(role *rules.Role) {
 
 // seekLinkable ends an open instance if it may have a linkable match. That must give the latest fact to level newest, unless this is none.
 func (m *Monitor) seekLinkable(rule *rules.Rule, i, newest int) {
-	trigger := int(m.instances.groupOf(i).fact)
+	trigger := m.instances.At(i).Trigger()
 	switch found, tried := m.search.Linkable(rule, trigger, newest); {
 	case tried && m.work.Exhausted():
 		m.giveUp(rule, i)
 	case found && m.old.SpoilsLinkable(rule):
-		m.out.say(m.cutOff(rule))
+		m.out.Say(m.cutOff(rule))
 		m.end(rule, i, verdict.Inconclusive, verdict.Limit)
 	case found:
 		m.conclude(rule, func() {
-			m.sayMatch(rule)
-			m.out.say(ButForLinks)
-			m.blameMissingLink()
+			m.out.SayMatch(rule)
+			m.out.Say(ButForLinks)
+			m.out.BlameMissingLink()
 		}, i)
 	case !m.old.Doubts(rule, trigger) && m.old.HidesLinkable(rule, newest):
 		m.doubtTrigger(rule, trigger)

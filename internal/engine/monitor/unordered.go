@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -13,7 +14,7 @@ import (
 
 // tracks reports whether the monitor still looks for a rule's unlinked events.
 func (m *Monitor) tracks(rule *rules.Rule) bool {
-	return rule.Unordered && m.format != untrackedFormat && !m.instances.decided.Has(rule.Index) && !m.isWithdrawn(rule)
+	return rule.Unordered && m.format != untrackedFormat && !m.decided.Has(rule.Index) && !m.isWithdrawn(rule)
 }
 
 // track looks for unlinked events once the current event surely matches a role.
@@ -36,7 +37,7 @@ func (m *Monitor) trackTrigger(role *rules.Role) {
 		if f := m.search.NewestBeside(m.search.Sure(rule.Assertion.Totalled)); f != none && m.old.MayBeLinked(rule, f, current) {
 			m.cutOff(rule)
 		} else if f != none {
-			m.sayEvent(f)
+			m.out.SayEvent(f)
 			m.giveUnordered(rule, f, current)
 		}
 		return
@@ -63,7 +64,7 @@ func (m *Monitor) trackStep(role *rules.Role) {
 	if found, ended := m.search.TriggerBeside(rule, plan); ended {
 		m.endTracking(rule, found)
 	} else if m.flags&forgotTriggers != 0 {
-		m.markFor(rule, verdict.Limit, "the key has too many triggers of rule "+clip(rule.Name)+" to tell whether all are linked to event "+name(m.current.id))
+		m.markFor(rule, verdict.Limit, "the key has too many triggers of rule "+wording.Clip(rule.Name)+" to tell whether all are linked to event "+wording.Name(m.current.id))
 	}
 }
 
@@ -75,7 +76,7 @@ func (m *Monitor) endTracking(rule *rules.Rule, found bool) {
 	case found && m.old.SpoilsMatchBeside(rule):
 		m.cutOff(rule)
 	case found:
-		m.sayMatch(rule)
+		m.out.SayMatch(rule)
 		m.giveUnordered(rule, s.Unlinked(), s.Trigger())
 	}
 }
@@ -85,7 +86,7 @@ func (m *Monitor) trackTotalled(rule *rules.Rule) {
 	if t := m.search.NewestBeside(m.search.Sure(rule.When)); t != none && m.old.MayBeLinked(rule, t, len(m.history.facts)) {
 		m.cutOff(rule)
 	} else if t != none {
-		m.sayEvent(len(m.history.facts))
+		m.out.SayEvent(len(m.history.facts))
 		m.giveUnordered(rule, len(m.history.facts), t)
 	}
 }
@@ -97,15 +98,15 @@ const UnlinkedTo = ", which no context links to "
 func (m *Monitor) giveUnordered(rule *rules.Rule, unlinked, trigger int) {
 	switch {
 	case m.isMisled(rule):
-		m.out.putAside()
+		m.out.PutAside()
 		m.markLate(rule)
 	case m.isTried(rule):
-		m.out.putAside()
+		m.out.PutAside()
 		m.markAfterTrial(rule, "a missing link")
 	default:
-		m.blameUnlinked(unlinked, trigger)
-		m.out.say(UnlinkedTo)
-		m.sayEvent(trigger)
+		m.out.BlameUnlinked(unlinked, trigger)
+		m.out.Say(UnlinkedTo)
+		m.out.SayEvent(trigger)
 		m.give(rule, event.ID{}, verdict.Inconclusive, verdict.Unordered)
 	}
 	m.decide(rule)

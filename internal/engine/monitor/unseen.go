@@ -5,7 +5,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/engine/search"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -24,7 +24,7 @@ func (m *Monitor) mayMissTriggers(rule *rules.Rule) bool { return m.flagsOf(rule
 func (m *Monitor) mayMissMatch(rule *rules.Rule) bool { return m.isLate(rule) && len(rule.Terms()) > 1 }
 
 func (m *Monitor) markLate(rule *rules.Rule) {
-	m.markFor(rule, verdict.NoStart, "rule "+clip(rule.Name)+" may have a match: "+CameLate)
+	m.markFor(rule, verdict.NoStart, "rule "+wording.Clip(rule.Name)+" may have a match: "+CameLate)
 }
 
 // markIfUnlinkedLate is due when the current event may end a match beside a trigger, and none was found.
@@ -50,14 +50,16 @@ func (m *Monitor) passUnseen() {
 		if !m.isUnaware(rule) || m.isWithdrawn(rule) || m.work.Abandoned() {
 			continue
 		}
-		if m.isLate(rule) && !rule.Monotone() && !m.isMisled(rule) && slices.ContainsFunc(rule.TermsOfPast(), func(term *rules.Term) bool { return m.hasEvent(len(m.history.facts), term, search.Guard) }) {
+		if m.isLate(rule) && !rule.Monotone() && !m.isMisled(rule) && slices.ContainsFunc(rule.TermsOfPast(), func(term *rules.Term) bool {
+			return m.search.InPast(len(m.history.facts), m.search.Possible(term), nil)
+		}) {
 			m.commit(m.appendRuleFlags(rule.Index, misled))
 		}
 		m.markIfUnlinkedLate(rule)
 		switch {
 		case rule.Kind == rules.Never:
 			m.doubt(rule)
-		case rule.Waits() && m.instances.count > 0:
+		case rule.Waits() && m.instances.Count() > 0:
 			m.endAnswerable(rule)
 		}
 	}
@@ -75,7 +77,7 @@ func (m *Monitor) endUnseenInstances() {
 			continue
 		}
 		if role := rule.When.Role(c.typ); role != nil && !c.triggers(role) || role == nil && !m.rules.IsNamed(c.typ) {
-			m.out.say(CameLate)
+			m.out.Say(CameLate)
 			m.give(rule, c.id, verdict.Inconclusive, verdict.NoStart)
 		}
 	}
@@ -86,7 +88,7 @@ func (m *Monitor) endAnswerable(rule *rules.Rule) {
 	c, current := &m.derived.scratch, len(m.history.facts)
 	x := m.openTriggers(c, rule, current, current)
 	for _, i := m.nextOpen(c, x, allTime); i != none; _, i = m.nextOpen(c, x, allTime) {
-		m.out.say(CameLate)
+		m.out.Say(CameLate)
 		m.end(rule, i, verdict.Inconclusive, verdict.NoStart)
 	}
 }

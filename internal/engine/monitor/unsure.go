@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/engine/wording"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
@@ -92,7 +93,7 @@ func (m *Monitor) doubtGuards() {
 		case settles:
 			s.raiseFor(rule, watchful)
 		default:
-			s.markUnseenMatch(rule, "event "+name(c.id))
+			s.markUnseenMatch(rule, "event "+wording.Name(c.id))
 		}
 		if role.Term.NeedsSure && !settles {
 			c.guards[i] = rules.Unknown
@@ -123,8 +124,8 @@ func (m *Monitor) giveUnsure(rule *rules.Rule) {
 	}
 	if m.current.unsure || connector == nil {
 		s.sayUndecided(false)
-	} else if m.out.say(undecided, m.doubtTowards(connector), clip(connector.Name)); !s.inFormat5() {
-		m.out.blame(verdict.Doubt, connectorCause(connector))
+	} else if m.out.Say(undecided, m.doubtTowards(connector), wording.Clip(connector.Name)); !s.inFormat5() {
+		m.out.Blame(verdict.Doubt, connectorCause(connector))
 	}
 	m.give(rule, m.current.id, verdict.Inconclusive, s.reason())
 }

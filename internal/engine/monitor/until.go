@@ -14,7 +14,7 @@ const BecameTrueWith = " became true with "
 // judgeUntilAtOnce satisfies an instance that has just opened, if it needs no event.
 func (m *Monitor) judgeUntilAtOnce(rule *rules.Rule, i int) {
 	if m.reached(rule, i, len(m.history.facts)-1) {
-		m.conclude(rule, func() { m.sayAssertion(rule, " is true with no further event") }, i)
+		m.conclude(rule, func() { m.out.SayAssertion(rule, " is true with no further event") }, i)
 	}
 }
 
@@ -26,7 +26,7 @@ func isCounted(role *rules.Role) bool {
 func (m *Monitor) judgeCounted(role *rules.Role) {
 	f := len(m.history.facts) - 1
 	if emitted := m.current.emitted; m.MayBeLate(emitted) || m.answersBacklog(m.current.typ) {
-		m.noteLate(lateFact{f, emitted})
+		m.noteLate(f, emitted)
 	}
 	m.count(role, f)
 }
@@ -45,25 +45,25 @@ func (m *Monitor) count(role *rules.Role, f int) {
 		s.JoinCounting(&m.derived.triggers, rule, role.Term, f)
 	}
 	for t, i := m.nextOpen(&m.derived.triggers, x, at); t != none && !s.Stopped(); t, i = m.nextOpen(&m.derived.triggers, x, at) {
-		if !m.missed(rule, i, f) && !s.FallsShort(rule, &x.ceiling, t) && m.reached(rule, i, t) {
+		if !m.missed(m.instances.At(i), f) && !s.FallsShort(rule, &x.ceiling, t) && m.reached(rule, i, t) {
 			m.derived.answers = append(m.derived.answers, i)
 		}
 	}
 	m.conclude(rule, func() {
-		m.sayAssertion(rule, BecameTrueWith)
-		m.sayEvent(f)
+		m.out.SayAssertion(rule, BecameTrueWith)
+		m.out.SayEvent(f)
 	}, m.derived.answers...)
 }
 
 // reached reports whether an until rule is true of the facts that follow the trigger of an instance, and were in time for it.
 func (m *Monitor) reached(rule *rules.Rule, i, trigger int) bool {
 	x := &m.notesOn(rule).triggers
-	if x.revised != m.instances.revised {
-		x.tallies, x.revised = nil, m.instances.revised
+	if x.revised != m.instances.Revised() {
+		x.tallies, x.revised = nil, m.instances.Revised()
 	}
 	t := x.tallies[i]
 	m.search.StartCounting(rule, trigger)
-	if reached, _ := m.search.Reached(rule, &t, func(f int) bool { return m.missed(rule, i, f) }); reached {
+	if reached, _ := m.search.Reached(rule, &t, func(f int) bool { return m.missed(m.instances.At(i), f) }); reached {
 		delete(x.tallies, i)
 		return true
 	}

@@ -10,7 +10,7 @@ import (
 // a node that has not heard of the withdrawal yet, and would misjudge it. So the state records the withdrawal too.
 
 func (m *Monitor) isWithdrawn(rule *rules.Rule) bool {
-	return m.rules.Withdrawn(rule) || m.instances.withdrawn.Has(rule.Index)
+	return m.rules.Withdrawn(rule) || m.withdrawn.Has(rule.Index)
 }
 
 // leavesOut is isWithdrawn for a caller that will then leave something out of the state.
@@ -18,11 +18,11 @@ func (m *Monitor) leavesOut(rule *rules.Rule) bool {
 	if m.rules.Withdrawn(rule) {
 		m.noteWithdrawn(rule.Index)
 	}
-	return m.instances.withdrawn.Has(rule.Index)
+	return m.withdrawn.Has(rule.Index)
 }
 
 func (m *Monitor) noteWithdrawn(rule int) {
-	if rule < len(m.rules.Rules) && !m.instances.withdrawn.Has(rule) {
+	if rule < len(m.rules.Rules) && !m.withdrawn.Has(rule) {
 		m.commit(codec.Uint(m.begin(tagWithdrawn), rule))
 	}
 }
@@ -38,12 +38,12 @@ func (m *Monitor) learnWithdrawals(e *event.Event) {
 
 // EndWithdrawn ends the open instances of withdrawn rules with no verdict, and reports whether there were any.
 func (m *Monitor) EndWithdrawn() (ended bool) {
-	if !m.rules.AnyWithdrawn() && m.instances.withdrawn.Count() == 0 {
+	if !m.rules.AnyWithdrawn() && m.withdrawn.Count() == 0 {
 		return false
 	}
-	for i, g := range m.instances.openFrom(m.instances.first) {
-		if m.isWithdrawn(m.rules.Rules[g.rules[i-g.first]]) {
-			m.settle(i)
+	for in := range m.instances.Open() {
+		if m.isWithdrawn(in.Rule()) {
+			m.settle(in.Number)
 			ended = true
 		}
 	}

@@ -428,8 +428,8 @@ var bugs = []bug{
 	},
 	{
 		name: "late-event-completes-a-total", file: "engine/monitor/times.go",
-		old:   "return isLate(m.instances.arrivalOf(f),",
-		with:  "return !PLANTED && isLate(m.instances.arrivalOf(f),",
+		old:   "return isLate(m.instances.Emitted(f),",
+		with:  "return !PLANTED && isLate(m.instances.Emitted(f),",
 		tests: []string{"TestRandomFaultsPassNoLateAnswerInAnyForm"},
 	},
 	{
@@ -454,7 +454,7 @@ var bugs = []bug{
 	},
 	{
 		name: "stated-deadline-is-stretched", file: "engine/monitor/opening.go",
-		old: "in.stated, wait = stated, stated", with: "if in.stated, wait = stated, stated; PLANTED { wait *= 2 }",
+		old: "in.Stated, wait = stated, stated", with: "if in.Stated, wait = stated, stated; PLANTED { wait *= 2 }",
 		tests: []string{"TestRandomFaultsPassNoLateAnswerInAnyForm"},
 	},
 	{
