@@ -4,6 +4,7 @@
 
 `Monitor` had about 540 methods in 79 files, and a shard's `home` about 300. Any of them could change any field. The functions were short, but no mechanism could be read or tested by itself,
 and a scratch buffer that two of them shared gave [a false violation](bugs/a-wide-join-loses-its-past.md).
+A cut that renumbered only what it took a compaction to read [let a late answer pass](bugs/a-cut-forgets-that-an-answer-was-late.md). Both came to light while each field was given its owner.
 
 ## The owners
 
@@ -14,9 +15,10 @@ and a scratch buffer that two of them shared gave [a false violation](bugs/a-wid
 | `engine/order` | the graph of steps, and its tables, strands and walks | nothing | Every answer is that of following the links. |
 | `engine/search` | picks, levels, selections, indexes, totals | `Facts` | A search finds a match just if trying every choice would. |
 | `engine/cut` | losses, stand-ins, uncertain pasts, and the plan of a cut | `Key`, `Pending` | An event that follows only borders finds what the whole history has. |
+| `engine/instance` | open instances, their deadlines and records | `Facts` | Reading its compaction gives the same instances, and the next deadline is the earliest. |
 | `engine/piece` | the list of pieces, their cache and folders | nothing | A piece has its hash, or else is wanted. |
 
-`engine/effort`, `engine/bitset` and `protocol/chore` are the small types that those share. The linter keeps each from importing its user.
+`engine/effort`, `engine/bitset` and `protocol/chore` are the small types that those share. `engine/wording` owns the message that is being written, and is tested only through the monitor. The linter keeps each from importing its user.
 
 ## Options
 
@@ -58,8 +60,12 @@ The engine grew by about 1,100 lines, and the protocol by 300: interfaces, acces
 | a cut's zone | cohort | A zone is machines that fail together. The review proposed "group", which already means the control group and a shard's log. |
 | port | border | It proposed "frontier event", but a key's frontier is its latest events. |
 | haze, hazy | uncertain past | It is plain. |
+| the engine's cursor | iterator | A cursor is a subscriber's place. |
+| to adopt a stray, a log, a view, a sender or a read | reclaim, take, install, seek | Adoption is a monitor's change of rules. |
 | a stray beside a doubt | neighbour | A stray is a monitor on a returning disk. |
 
 ## Not done
 
-`Monitor` still has over 400 methods. The waiting room, the instances, doubt and adoption each read and write the state's log directly, so each would first need the log as an owner of its own.
+Connections and rings are still adopted, and scans of tables still have cursors, in the words' usual senses. The names of wire constants stay, since `verify/numbers` pins them, so an errand still means two things.
+
+`Monitor` still has 390 methods. The waiting room, the sources with their rows, doubt and adoption each read and write the state's log directly, so each would first need the log as an owner of its own.

@@ -44,7 +44,7 @@ type Past struct {
 	work   *effort.Meter
 
 	judged            Uncertainty // of the event being judged
-	scratch, triggers search.Cursor
+	scratch, triggers search.Iterator
 }
 
 type known struct {

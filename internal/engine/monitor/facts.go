@@ -73,7 +73,7 @@ type derived struct {
 	values   []rules.Value
 
 	// The rest is scratch memory.
-	scratch, triggers search.Cursor
+	scratch, triggers search.Iterator
 	answers           []int // instances
 	todo              []int32
 }

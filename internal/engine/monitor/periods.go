@@ -47,8 +47,8 @@ func (all *periods) add(f int, p period) {
 	*block = period{min(block.from, p.from), max(block.to, p.to)}
 }
 
-// skips reports whether no fact in the block of f, which a cursor has just given, meets a period. The cursor then leaves that block.
-func (all periods) skips(c *search.Cursor, f int, p period) bool {
+// skips reports whether no fact in the block of f, which an iterator has just given, meets a period. The iterator then leaves that block.
+func (all periods) skips(c *search.Iterator, f int, p period) bool {
 	if f>>6 >= len(all) || all[f>>6].from <= p.to && p.from <= all[f>>6].to {
 		return false
 	}

@@ -67,7 +67,7 @@ func (g *tangle) grow(ask func()) {
 	g.through = append(g.through, past)
 }
 
-// check compares a random cursor, and the simpler questions, with the pasts.
+// check compares a random iterator, and the simpler questions, with the pasts.
 func (g *tangle) check(t *testing.T) {
 	anchors := func() int { return g.oneOf(none, g.Facts(), g.IntN(g.Facts()+1)) }
 	among, anchor, apart, limit := &g.selections[0], anchors(), anchors(), g.oneOf(g.Facts(), g.IntN(g.Facts()+1))
@@ -82,7 +82,7 @@ func (g *tangle) check(t *testing.T) {
 			t.Fatalf("with %d facts, Precedes says %v in the past of %d", g.Facts(), got, anchor)
 		}
 	}
-	var c Cursor
+	var c Iterator
 	c.Open(&g.Graph, among, limit, anchor, not)
 	c.NotBefore(apart)
 	for f := range among.Facts().Members() {
@@ -91,12 +91,12 @@ func (g *tangle) check(t *testing.T) {
 		}
 		if f < limit && (anchor == none || g.pasts[anchor].Has(f)) && !hidden.Has(f) && (apart == none || !g.pasts[apart].Has(f)) {
 			if got := c.Next(); got != f {
-				t.Fatalf("with %d facts, a cursor before %d and not %d gives %d, not %d", g.Facts(), anchor, apart, got, f)
+				t.Fatalf("with %d facts, an iterator before %d and not %d gives %d, not %d", g.Facts(), anchor, apart, got, f)
 			}
 		}
 	}
 	if got := c.Next(); got != none {
-		t.Fatalf("with %d facts, a cursor before %d and not %d gives %d after its end", g.Facts(), anchor, apart, got)
+		t.Fatalf("with %d facts, an iterator before %d and not %d gives %d after its end", g.Facts(), anchor, apart, got)
 	}
 }
 

@@ -212,7 +212,7 @@ func (g *Graph) AppendShadow(shadow bitset.Set, anchor int, by *Selection) bitse
 	if !g.Large() {
 		past := g.smallPastOf(anchor)
 		if by != nil {
-			past &^= g.orderedInSmall(&Cursor{anchor: anchor, not: by, apart: none})
+			past &^= g.orderedInSmall(&Iterator{anchor: anchor, not: by, apart: none})
 		}
 		return append(shadow, past)
 	}
@@ -234,7 +234,7 @@ func (g *Graph) AddFollowed(facts bitset.Set, anchor int, markers *Selection) {
 	switch {
 	case markers.Empty():
 	case !g.Large():
-		facts[0] |= g.smallPastOf(anchor) &^ g.orderedInSmall(&Cursor{anchor: anchor, not: markers, apart: none})
+		facts[0] |= g.smallPastOf(anchor) &^ g.orderedInSmall(&Iterator{anchor: anchor, not: markers, apart: none})
 	default:
 		for band := 0; band*bitset.BandSize < markers.Newest(); band++ {
 			var followed bitset.Row

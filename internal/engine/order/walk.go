@@ -8,7 +8,7 @@ import (
 	"rove.example/rove/internal/engine/bitset"
 )
 
-// A walk finds a cursor's next fact by following links. Unlike a table, it leaves nothing behind,
+// A walk finds an iterator's next fact by following links. Unlike a table, it leaves nothing behind,
 // so one question about an old fact does not cost a row for every step since.
 //
 // It goes back from the anchor, newest step first, through steps that are still open. A step is shut if
@@ -81,7 +81,7 @@ func (f *front) oldest() int {
 func (f *front) follow(step int) { f.blocks[step>>6].followed |= 1 << (step & 63) }
 
 const (
-	// maxWalks is how many walks a cursor takes. One that goes on tends to want whole blocks.
+	// maxWalks is how many walks an iterator takes. One that goes on tends to want whole blocks.
 	maxWalks = 4
 	// visitsPerRow is how many steps a walk visits in the time that a table takes for a row.
 	visitsPerRow = 8
@@ -128,7 +128,7 @@ func (g *Graph) startWalk(l Links) bool {
 
 // walkNext moves c past candidate, its newest fact that meets all conditions but those on order, and maybe further.
 // It returns the fact that it has stopped at if that meets them all, or else none. It reports false if a table must say.
-func (g *Graph) walkNext(c *Cursor, candidate int) (f int, ok bool) {
+func (g *Graph) walkNext(c *Iterator, candidate int) (f int, ok bool) {
 	c.walks--
 	switch {
 	case c.anchor != none && c.filter == nil:
@@ -166,7 +166,7 @@ func (g *Graph) walkNext(c *Cursor, candidate int) (f int, ok bool) {
 
 // walkTo returns the newest fact below limit that meets c's conditions on order and is not skipped,
 // or none. It reports false if a table must say.
-func (g *Graph) walkTo(c *Cursor, limit int) (f int, ok bool) {
+func (g *Graph) walkTo(c *Iterator, limit int) (f int, ok bool) {
 	w, l := &g.walk, g.LinksTo(c.anchor)
 	var shut Links
 	if c.apart != none {

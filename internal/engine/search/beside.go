@@ -80,8 +80,8 @@ func (s *Search) matchBeside(plan *rules.Plan, unlinked int) (found bool) {
 	return found
 }
 
-// skipPastOf makes the cursor of triggers leave out the facts that happened before one.
-func (s *Search) skipPastOf(c *Cursor, f int, first bool) {
+// skipPastOf makes the iterator of triggers leave out the facts that happened before one.
+func (s *Search) skipPastOf(c *Iterator, f int, first bool) {
 	if !s.g.Large() {
 		return
 	}

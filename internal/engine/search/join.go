@@ -125,9 +125,9 @@ func (j *join) passing(block int) (word uint64, next int) {
 	return word, next
 }
 
-// Cursor is one that joins can narrow.
-type Cursor struct {
-	order.Cursor
+// Iterator is one that joins can narrow.
+type Iterator struct {
+	order.Iterator
 	joins joins
 }
 
@@ -145,7 +145,7 @@ func (all *joins) Passing(block int) (word uint64, next int) {
 
 // Join makes c skip facts of term that cannot pass those of the checks which read no levels
 // outside known. The term's event stands at level. It returns the levels whose attributes it relied on.
-func (s *Search) Join(c *Cursor, checks []rules.Check, term *rules.Term, level int, known uint64) (levels uint64) {
+func (s *Search) Join(c *Iterator, checks []rules.Check, term *rules.Term, level int, known uint64) (levels uint64) {
 	for i := range checks {
 		check := &checks[i]
 		mine := check.Unknown(level)

@@ -44,8 +44,8 @@ func (s *Search) fillLinkable(i int) bool {
 	return false
 }
 
-// openLinkable starts level i's cursor, given the picks of the known levels.
-func (s *Search) openLinkable(i int, known uint64) *Cursor {
+// openLinkable starts level i's iterator, given the picks of the known levels.
+func (s *Search) openLinkable(i int, known uint64) *Iterator {
 	step, l, limit := &s.plan.Levels[i], &s.levels[i], s.g.Facts()
 	isKnown := func(level int) bool { return level != rules.None && known>>level&1 != 0 }
 	if isKnown(step.Twin) {

@@ -145,8 +145,8 @@ func (s *Search) hideOld(hidden bitset.Set, rule *rules.Rule, term *rules.Term, 
 	}
 }
 
-// narrowTo makes a cursor over a term's facts leave out those that are surely out of sight. It returns those that may be.
-func (s *Search) narrowTo(c *Cursor, rule *rules.Rule, term *rules.Term) (doubtful bitset.Set) {
+// narrowTo makes an iterator over a term's facts leave out those that are surely out of sight. It returns those that may be.
+func (s *Search) narrowTo(c *Iterator, rule *rules.Rule, term *rules.Term) (doubtful bitset.Set) {
 	s.hidden, s.doubtful, s.unsure = s.hidden[:0], s.doubtful[:0], false
 	c.From(s.hide(&s.hidden, rule, term, false))
 	c.Skip(s.hidden)

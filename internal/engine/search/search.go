@@ -32,7 +32,7 @@ type Facts interface {
 
 // Search finds a match by backtracking over the levels of a plan, newest candidates first.
 //
-// Cursors give the candidates that are in order, and the facts' marks prune most dead ends. Each failure
+// Iterators give the candidates that are in order, and the facts' marks prune most dead ends. Each failure
 // also names the choices that are to blame, which keeps what remains from growing exponentially:
 // the search jumps back past innocent levels, drops for good a candidate that fails by itself,
 // and skips candidates whose attributes equal those of one that failed by its attributes alone.
@@ -56,12 +56,12 @@ type Search struct {
 	later    bitset.Set // see orderOnceLinked
 	// own is the event that a barrier or a total is looking at, and others gives those.
 	own    pick
-	others Cursor
+	others Iterator
 	totals []rules.Value
 	// oldestTotalled bounds the facts in the totals of a Scoped rule.
 	oldestTotalled int
 
-	scratch, triggers Cursor
+	scratch, triggers Iterator
 	skipped           bitset.Set // by triggers
 	inSight           bitset.Set // for totalOfPast
 	hidden, doubtful  bitset.Set // for narrowTo
@@ -78,12 +78,12 @@ type Search struct {
 // that it may take, whatever the other levels take.
 type level struct {
 	among, not *order.Selection
-	candidates Cursor
+	candidates Iterator
 	// dropped has the facts that are out of sight or have failed by themselves, and all below floor.
 	dropped  bitset.Set
 	floor    int
 	hopeless hopelessValues
-	tried    int // candidates that have failed since the cursor was opened
+	tried    int // candidates that have failed since the iterator was opened
 	// witness is a fact of the domain, and no newer one is of any use. joined says that it also
 	// passes the domain's joins.
 	witness int
@@ -215,7 +215,7 @@ func (s *Search) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 }
 
 // openDomain starts c on the facts of level i's domain that lie below limit.
-func (s *Search) openDomain(c *Cursor, i, limit int) {
+func (s *Search) openDomain(c *Iterator, i, limit int) {
 	switch l, trigger := &s.levels[i], s.g.Facts(); {
 	case s.fixed != 0 || s.beside:
 		c.Open(s.g, l.among, limit, none, nil)
@@ -228,7 +228,7 @@ func (s *Search) openDomain(c *Cursor, i, limit int) {
 	c.From(s.levels[i].floor)
 }
 
-// openCandidates starts level i's cursor, given the earlier levels. It returns those that restrict it.
+// openCandidates starts level i's iterator, given the earlier levels. It returns those that restrict it.
 //
 // Level 0 takes the newest event, so all others lie below it. That is not held against it:
 // its later picks are older, and would leave even less.

@@ -46,8 +46,8 @@ func (s *Search) Reached(rule *rules.Rule, t *Tally, missed Missed) (reached boo
 	return s.TruthOf(rule.Assertion.Checks) == rules.True, looked
 }
 
-// JoinCounting narrows a cursor over an until rule's triggers to those for which a fact may count in the role of a term.
-func (s *Search) JoinCounting(c *Cursor, rule *rules.Rule, term *rules.Term, f int) {
+// JoinCounting narrows an iterator over an until rule's triggers to those for which a fact may count in the role of a term.
+func (s *Search) JoinCounting(c *Iterator, rule *rules.Rule, term *rules.Term, f int) {
 	s.pickFact(&s.own, term, f)
 	s.sure = true
 	s.Join(c, rule.Assertion.TotalOf(term).Checks, rule.When, rules.Trigger, EveryLevel)

@@ -68,7 +68,7 @@ func (d *Draft) blameArrow(trigger int, cause verdict.Cause, first, second *rule
 
 // newestBefore fills facts with the events of a term in an anchor's past.
 func (d *Draft) newestBefore(facts []int, term *rules.Term, anchor int) []int {
-	c := &d.cursor
+	c := &d.iterator
 	c.Open(d.g, d.search.Possible(term), anchor, anchor, nil)
 	for f := c.Next(); f != none && len(facts) < cap(facts); f = c.Next() {
 		facts = append(facts, f)

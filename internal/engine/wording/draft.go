@@ -29,10 +29,10 @@ type Draft struct {
 	start   int    // of this one
 	finding verdict.Finding
 
-	events Events
-	g      *order.Graph
-	search *search.Search
-	cursor order.Cursor
+	events   Events
+	g        *order.Graph
+	search   *search.Search
+	iterator order.Iterator
 }
 
 // Bind must come before all that names events.

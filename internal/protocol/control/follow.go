@@ -271,12 +271,12 @@ func (c *Control) applyChange(change state.Change, sender string) error {
 	if from == 0 {
 		change = nil
 	}
-	c.adopt(next, slices.Clone(change))
+	c.install(next, slices.Clone(change))
 	return nil
 }
 
-// adopt makes a committed state this node's. change leads to it from the present one, or is nil.
-func (c *Control) adopt(next *state.State, change state.Change) {
+// install makes a committed state this node's. change leads to it from the present one, or is nil.
+func (c *Control) install(next *state.State, change state.Change) {
 	old, f := c.state, &c.follower
 	next.CountVotersBehind()
 	next.CountCrowdedZone()

@@ -156,7 +156,7 @@ func (c *Control) found() {
 	s.ContextSecret = c.secret
 	c.log.Info("founding a cluster", "cluster", fmt.Sprintf("%016x", s.Cluster), "shards", len(s.Shards))
 	c.join(s.Cluster, 1)
-	c.adopt(s, nil)
+	c.install(s, nil)
 	c.sendChanges([]state.Change{c.whole()}, c.cfg.Seeds...)
 }
 

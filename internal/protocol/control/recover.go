@@ -268,7 +268,7 @@ func (c *Control) successor(last *state.State, log consensus.Log, founders []ans
 // refound takes up the first state. Nobody hears of it before it is saved, or a restart could found another beside it.
 func (c *Control) refound(s *state.State) {
 	c.log.Warn("founding a cluster with a new identity, on an operator's word", "cluster", fmt.Sprintf("%016x", s.Cluster), "before", fmt.Sprintf("%016x", s.Predecessor))
-	c.adopt(s, nil)
+	c.install(s, nil)
 	c.disk.silentUntil = c.persist(true)
 	c.caller.replace(opForce, opRefounded)
 }

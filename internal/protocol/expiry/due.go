@@ -18,11 +18,11 @@ const (
 
 // dueWalk is a sweep by the index. It reads only the monitors that may be past their retention, and never waits for the disk.
 type dueWalk struct {
-	cursor string // among the rows, or "" at their end
-	read   *disk.Keys
-	rows   int
-	line   string // that is being read
-	found  []dueMonitor
+	from  string // among the rows, or "" at their end
+	read  *disk.Keys
+	rows  int
+	line  string // that is being read
+	found []dueMonitor
 	// early counts the monitors that were read before their time, since the index knows that only roughly.
 	early uint64
 }
@@ -40,12 +40,12 @@ func (x *Expiry) walkDue(w *dueWalk, budget chore.Budget, visit Visit) (done boo
 		x.visitFetched(w, budget, visit)
 		return false
 	}
-	if w.cursor == "" {
+	if w.from == "" {
 		return true
 	}
 	if w.read == nil {
 		w.rows = min(max(leastDueRows, 4*w.rows), mostDueRows)
-		w.read = x.shard.FetchRows(w.cursor, w.rows)
+		w.read = x.shard.FetchRows(w.from, w.rows)
 	}
 	if w.read.Done {
 		budget.Spend(chore.Overhead + len(w.read.Found))
@@ -68,9 +68,9 @@ func (x *Expiry) takeRows(w *dueWalk) {
 			skipTo = q.NextLine()
 		}
 	}
-	w.read, w.cursor = nil, replica.RowsAfter(w.cursor, read)
-	if w.cursor != "" && skipTo > read.Next {
-		w.cursor, w.rows = max(w.cursor, skipTo), 0
+	w.read, w.from = nil, replica.RowsAfter(w.from, read)
+	if w.from != "" && skipTo > read.Next {
+		w.from, w.rows = max(w.from, skipTo), 0
 	}
 }
 

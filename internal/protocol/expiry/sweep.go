@@ -33,7 +33,7 @@ type sweep struct {
 	// heldBack says that it has passed an old monitor during a grace, so the next follows when that ends.
 	heldBack bool
 
-	cursor string
+	from string
 	// byIndex is the present sweep, unless that reads all monitors.
 	byIndex    *dueWalk
 	linesSwept map[string]time.Duration
@@ -82,9 +82,9 @@ func (x *Expiry) Sweeping() bool { return x.sweep.running }
 // withdrawals stands for the latter, and is empty if there are none.
 func (x *Expiry) BeginSweep(withdrawals string) {
 	s := &x.sweep
-	s.running, s.cursor, s.byIndex, s.withdrawals = true, "", nil, withdrawals
+	s.running, s.from, s.byIndex, s.withdrawals = true, "", nil, withdrawals
 	if !s.urgent && x.shard.Indexed() && (withdrawals == "" || withdrawals == s.sweptWithdrawals) {
-		s.byIndex = &dueWalk{cursor: replica.IdleQueue.Start()}
+		s.byIndex = &dueWalk{from: replica.IdleQueue.Start()}
 	}
 }
 
@@ -110,8 +110,8 @@ func (x *Expiry) SweepFurther(budget chore.Budget, visit Visit) (done bool) {
 	if s.urgent {
 		look = 1
 	}
-	s.cursor = budget.Scan(x.shard.Monitors(s.cursor), look, bounded)
-	return s.cursor == ""
+	s.from = budget.Scan(x.shard.Monitors(s.from), look, bounded)
+	return s.from == ""
 }
 
 // EndSweep plans the next sweep, and logs this one. The withdrawals are logged only once what the visits have found is

@@ -11,9 +11,9 @@ import (
 
 // One of these marks begins a stamp. No verdict begins with any, since they are no outcomes.
 const (
-	shortStamp   = 0xff
-	plainStamp   = 0xfe // of formats 4 and 5, where a number and a ballot come first
-	adoptedStamp = 0xfd // which has a list before those
+	shortStamp = 0xff
+	plainStamp = 0xfe // of formats 4 and 5, where a number and a ballot come first
+	strayStamp = 0xfd // which has a list before those
 )
 
 // Stamp is what a home stores before the verdicts of one commit. Those of format 1 have none.
@@ -43,11 +43,11 @@ func CutStamp(encoded []byte) (s Stamp, verdicts []byte) {
 }
 
 func (s *Stamp) read(r *codec.Reader) bool {
-	if r.Len() == 0 || r.Rest()[0] < adoptedStamp {
+	if r.Len() == 0 || r.Rest()[0] < strayStamp {
 		return false
 	}
 	mark := r.Byte()
-	if mark == adoptedStamp {
+	if mark == strayStamp {
 		r.Bytes()
 	}
 	if mark != shortStamp {

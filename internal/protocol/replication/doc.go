@@ -2,7 +2,7 @@
 //
 // It is Multi-Paxos with Raft's log matching, under a view that names the members. An entry is committed once
 // three members have synced it, so no single machine holds a commit up. Either holder may lead: it raises the
-// ballot, gathers promises, adopts the best log among them, and goes on. docs/internals/protocol.md
+// ballot, gathers promises, takes the best log among them, and goes on. docs/internals/protocol.md
 // explains the protocol.
 //
 // A Node has one Group for each shard. Its caller uses both from one goroutine, and has these duties:

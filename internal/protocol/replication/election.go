@@ -153,7 +153,7 @@ func (g *Group) handlePromise(from cluster.NodeID, ballot Ballot, m *promiseMess
 		g.countPromises()
 	case e.best != nil && e.best.from == from:
 		if end, _ := m.end(); end > e.matched { // a repeated answer must not start a second chain of fetches
-			g.adopt(m)
+			g.takeBestLog(m)
 		}
 	}
 	return nil
@@ -179,7 +179,7 @@ func (g *Group) countPromises() {
 		return
 	}
 	e.best = best
-	g.adopt(&e.best.promiseMessage)
+	g.takeBestLog(&e.best.promiseMessage)
 }
 
 // awaitedSince returns when the wait for the silent began. For those that are no longer present, it spans epochs.
@@ -245,8 +245,8 @@ func (g *Group) hasGoneBack(p *promise) bool {
 	})
 }
 
-// adopt takes entries of the best log, and asks for more until it has them all.
-func (g *Group) adopt(m *promiseMessage) {
+// takeBestLog takes entries of the best log, and asks for more until it has them all.
+func (g *Group) takeBestLog(m *promiseMessage) {
 	e, l := g.election, &g.log
 	if g.Position().Compare(e.best.Position) < 0 {
 		if !l.has(m.prev, m.prevBallot) || g.contradicts(&m.batch) {

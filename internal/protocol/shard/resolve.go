@@ -61,8 +61,8 @@ func (h *home) resolveLate(c *peerproto.Commit, rec *replica.Record, answered []
 	h.resolveInChain(rec.LastVerdict, byInstance, verdict.Overdue)
 }
 
-// adoptResolutions takes those of a returning disk, where they are the later ones.
-func (h *home) adoptResolutions(s *peerproto.Stray) {
+// reclaimResolutions takes those of a returning disk, where they are the later ones.
+func (h *home) reclaimResolutions(s *peerproto.Stray) {
 	for _, batch := range s.Batches {
 		byInstance := map[verdict.Instance]verdict.PackedResolution{}
 		for v := range peerproto.Verdicts(s.Key, batch) {

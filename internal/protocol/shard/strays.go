@@ -182,8 +182,8 @@ func (o *handover) seekMark(s peerproto.Stray, older, newest uint64) []peerproto
 	return nil
 }
 
-// heardAdopted goes on with the next offer, or deletes the tables after the last.
-func (s *Set) heardAdopted(shard int, r *codec.Reader) {
+// heardReclaimed goes on with the next offer, or deletes the tables after the last.
+func (s *Set) heardReclaimed(shard int, r *codec.Reader) {
 	i := s.handoverOf(shard)
 	if id := r.Fixed64(); i < 0 || r.Err() != nil || s.handovers[i].id != id {
 		return

@@ -73,19 +73,19 @@ func (n *Node) receiveNames(m Moment, from cluster.NodeID, fields []byte) error 
 		n.deposits.held = map[cluster.NodeID]deposit{}
 	}
 	if earlier := n.deposits.held[from]; earlier.displaced < given.displaced {
-		n.adopt(earlier)
+		n.seek(earlier)
 	}
 	n.deposits.held[from] = given
 	return nil
 }
 
-// adoptNames is due in each tick. It follows inherit, since a will says more, but a node may leave before that arrives.
-func (n *Node) adoptNames(m Moment) {
+// seekNames is due in each tick. It follows inherit, since a will says more, but a node may leave before that arrives.
+func (n *Node) seekNames(m Moment) {
 	held := n.deposits.held
 	for _, id := range slices.Sorted(maps.Keys(held)) {
 		switch node := m.View.Node(id); {
 		case !node.Working() || node.Displaced > held[id].displaced:
-			n.adopt(held[id])
+			n.seek(held[id])
 		case m.Now-held[id].at < depositFor:
 			continue
 		}
@@ -93,8 +93,8 @@ func (n *Node) adoptNames(m Moment) {
 	}
 }
 
-// adopt has the other nodes asked for some senders, until they are found or given up.
-func (n *Node) adopt(d deposit) {
+// seek has the other nodes asked for some senders, until they are found or given up.
+func (n *Node) seek(d deposit) {
 	r := &n.roster
 	for _, name := range d.names {
 		if _, finished := r.finished.at[keyDigest(name)]; !finished && r.byDigest[keyDigest(name)] == nil {

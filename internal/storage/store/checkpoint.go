@@ -175,12 +175,12 @@ func (s *Store) Checkpoints() uint64 { return s.finished.Load() }
 func (s *Store) AwaitCheckpoint() {
 	for _, lane := range s.lanes {
 		if lane.saving != nil {
-			lane.adopt(<-lane.saving)
+			lane.takeSaved(<-lane.saving)
 		}
 	}
 }
 
-func (s *Store) adopt(result saved) {
+func (s *Store) takeSaved(result saved) {
 	s.saving = nil
 	s.scanner.Refresh()
 	if s.health.err() == nil {
@@ -199,7 +199,7 @@ func (s *Store) tidy() {
 	case s.saving != nil:
 		select {
 		case result := <-s.saving:
-			s.adopt(result)
+			s.takeSaved(result)
 		default:
 		}
 	case len(s.spills) > 0:

@@ -27,8 +27,8 @@ type fetch struct {
 
 // fetches is the part of a Store that brings cold entries into the cache while its caller goes on.
 type fetches struct {
-	begun    map[uint64]struct{} // the hashes of those that are not adopted yet
-	ended    []disk.Read         // adopted, and not reported yet
+	begun    map[uint64]struct{} // the hashes of those that are not taken yet
+	ended    []disk.Read         // taken, and not reported yet
 	fetchers sync.WaitGroup
 	anyDone  atomic.Bool
 	scratch  [4 << 10]byte
@@ -44,7 +44,7 @@ type fetches struct {
 
 // Fetch implements disk.Disk. It goes by the key's hash, which also names the read, so a collision costs Get a wait.
 func (s *Store) Fetch(space disk.Space, key string) disk.Read {
-	s.adoptFetched()
+	s.takeFetched()
 	f, hash := &s.fetches, hashKey(space, key)
 	for range s.cache.index.Matches(uint32(hash)) {
 		return 0
@@ -104,7 +104,7 @@ func (m *misses) skips() bool {
 func (s *Store) Fetched() (ended []disk.Read) {
 	s.tidy()
 	s.scanner.Tidy()
-	s.adoptFetched()
+	s.takeFetched()
 	s.fetches.keys.deliver()
 	ended, s.fetches.ended = s.fetches.ended, nil
 	return ended
@@ -136,9 +136,9 @@ func (f *fetches) take() (next fetch, ok bool) {
 	return next, true
 }
 
-// adoptFetched caches what has been read, and that absent keys are absent. A value is
+// takeFetched caches what has been read, and that absent keys are absent. A value is
 // out of date if its key is cached by now, and may be if entries have left its table meanwhile.
-func (s *Store) adoptFetched() {
+func (s *Store) takeFetched() {
 	f, c := &s.fetches, s.cache
 	if !f.anyDone.Load() || s.scans > 0 {
 		return

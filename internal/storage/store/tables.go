@@ -11,7 +11,7 @@ import (
 func (s *Store) Get(space disk.Space, key string) []byte {
 	c, hash := s.cache, hashKey(space, key)
 	c.table(space).read = true
-	s.adoptFetched()
+	s.takeFetched()
 	if id := c.find(space, key, hash); id != 0 {
 		return c.get(id)
 	}

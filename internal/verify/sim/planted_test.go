@@ -177,7 +177,7 @@ var bugs = []bug{
 		tests: []string{"TestRandomHandovers", "TestExpiredKeyIsNotJudgedAgain"},
 	},
 	{
-		name: "tombstone-forgets-instances", file: "protocol/shard/adopt.go",
+		name: "tombstone-forgets-instances", file: "protocol/shard/reclaim.go",
 		old: "!judged(&v) &&", with: "(PLANTED || !judged(&v)) &&",
 		tests: []string{"TestRandomHandovers", "TestAHandoverGivesAnExpiredInstanceNoSecondVerdict"},
 	},

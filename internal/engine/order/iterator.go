@@ -2,9 +2,9 @@ package order
 
 import "rove.example/rove/internal/engine/bitset"
 
-// Cursor goes through the facts that meet some conditions, newest first. It works out one block at
+// Iterator goes through the facts that meet some conditions, newest first. It works out one block at
 // a time and the cheapest conditions first, so it costs little if it stops early or finds nothing.
-type Cursor struct {
+type Iterator struct {
 	g     *Graph
 	among *Selection
 	// The facts must have happened before anchor, unless it is none, with no member of not in between.
@@ -37,7 +37,7 @@ type Filter interface {
 
 // Open starts c on the members of among below limit that happened before anchor, which may be none,
 // with no member of not in between. not may be nil.
-func (c *Cursor) Open(g *Graph, among *Selection, limit, anchor int, not *Selection) {
+func (c *Iterator) Open(g *Graph, among *Selection, limit, anchor int, not *Selection) {
 	c.g, c.among, c.anchor, c.not, c.apart, c.skip, c.filter = g, among, anchor, not, none, nil, nil
 	c.word, c.floor, c.limit, c.sure = 0, 0, min(limit, int(among.newest)+1), none
 	c.band, c.bands, c.gap.above, c.walks = none, 0, 0, 0
@@ -58,7 +58,7 @@ func (c *Cursor) Open(g *Graph, among *Selection, limit, anchor int, not *Select
 }
 
 // OpenBeside starts c on the members of among that the event being judged does not follow.
-func (c *Cursor) OpenBeside(g *Graph, among *Selection) {
+func (c *Iterator) OpenBeside(g *Graph, among *Selection) {
 	c.Open(g, among, g.Facts(), none, nil)
 	if c.apart = g.Facts(); g.FollowsAll() {
 		c.limit = 0
@@ -66,53 +66,53 @@ func (c *Cursor) OpenBeside(g *Graph, among *Selection) {
 }
 
 // Among returns the selection that c was opened on.
-func (c *Cursor) Among() *Selection { return c.among }
+func (c *Iterator) Among() *Selection { return c.among }
 
 // NotBefore leaves out the facts that happened before an anchor. It is due before the first Next, like From, Below and NoWalks.
-func (c *Cursor) NotBefore(anchor int) { c.apart = anchor }
+func (c *Iterator) NotBefore(anchor int) { c.apart = anchor }
 
 // From leaves out those below floor.
-func (c *Cursor) From(floor int) { c.floor = max(c.floor, floor) }
+func (c *Iterator) From(floor int) { c.floor = max(c.floor, floor) }
 
 // Floor returns a fact below which c gives none.
-func (c *Cursor) Floor() int { return c.floor }
+func (c *Iterator) Floor() int { return c.floor }
 
 // Below leaves out those from limit on.
-func (c *Cursor) Below(limit int) { c.limit = min(c.limit, limit) }
+func (c *Iterator) Below(limit int) { c.limit = min(c.limit, limit) }
 
 // NoWalks is for a caller that will go through whole blocks.
-func (c *Cursor) NoWalks() { c.walks = 0 }
+func (c *Iterator) NoWalks() { c.walks = 0 }
 
 // Skip leaves out the members of a set in place of any earlier one, from the next block on.
-func (c *Cursor) Skip(facts bitset.Set) { c.skip = facts }
+func (c *Iterator) Skip(facts bitset.Set) { c.skip = facts }
 
 // SetFilter leaves out what a filter rules out, from the next block on.
-func (c *Cursor) SetFilter(f Filter) { c.filter = f }
+func (c *Iterator) SetFilter(f Filter) { c.filter = f }
 
 // Filtered reports whether c has had one since it was opened.
-func (c *Cursor) Filtered() bool { return c.filter != nil }
+func (c *Iterator) Filtered() bool { return c.filter != nil }
 
 // TakeBlock takes from c what it has worked out of the last fact's block, except some facts, and returns that word.
-func (c *Cursor) TakeBlock(except uint64) (word uint64) {
+func (c *Iterator) TakeBlock(except uint64) (word uint64) {
 	word, c.word = c.word&^except, c.word&except
 	return word
 }
 
 // Reconsider makes c test again what is left of the present block, after it has got another condition.
-func (c *Cursor) Reconsider() {
+func (c *Iterator) Reconsider() {
 	if c.word != 0 {
 		c.limit, c.word = bitset.NewestIn(c.block, c.word)+1, 0
 	}
 }
 
 // LeaveOut makes c skip the facts that lie strictly between two.
-func (c *Cursor) LeaveOut(below, above int) {
+func (c *Iterator) LeaveOut(below, above int) {
 	c.gap.below, c.gap.above = below, above
 	c.Reconsider()
 }
 
-// Next returns the cursor's next fact, or none.
-func (c *Cursor) Next() int {
+// Next returns the iterator's next fact, or none.
+func (c *Iterator) Next() int {
 	g := c.g
 	for c.word == 0 {
 		if c.limit <= c.gap.above {
@@ -166,8 +166,8 @@ func (c *Cursor) Next() int {
 	return f
 }
 
-// enter works out which facts of a band meet the cursor's conditions on order.
-func (g *Graph) enter(c *Cursor, band int) {
+// enter works out which facts of a band meet the iterator's conditions on order.
+func (g *Graph) enter(c *Iterator, band int) {
 	if !g.Large() {
 		c.band, c.ordered[0] = 0, g.orderedInSmall(c)
 		return
@@ -204,7 +204,7 @@ func (g *Graph) enter(c *Cursor, band int) {
 }
 
 // orderedInSmall is enter for a graph whose facts are one block, which needs no columns.
-func (g *Graph) orderedInSmall(c *Cursor) uint64 {
+func (g *Graph) orderedInSmall(c *Iterator) uint64 {
 	word := ^uint64(0)
 	if c.anchor != none {
 		word = g.smallPastOf(c.anchor)
@@ -221,8 +221,8 @@ func (g *Graph) orderedInSmall(c *Cursor) uint64 {
 	return word
 }
 
-// learn lets later cursors stop sooner than c, which has come to its end.
-func (g *Graph) learn(c *Cursor) {
+// learn lets later iterators stop sooner than c, which has come to its end.
+func (g *Graph) learn(c *Iterator) {
 	c.bands = 0
 	if c.not != nil {
 		g.noteCovered(g.LinksTo(c.anchor), c.among, c.not)
@@ -232,5 +232,5 @@ func (g *Graph) learn(c *Cursor) {
 	}
 }
 
-// longScan is the band at which a cursor looks for a way to stop early.
+// longScan is the band at which an iterator looks for a way to stop early.
 const longScan = 2

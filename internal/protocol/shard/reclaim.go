@@ -32,14 +32,14 @@ func (h *home) straysUntil() time.Duration {
 // expectsStrays reports whether machines may still return with monitors and verdicts that the shard went on without.
 func (h *home) expectsStrays() bool { return h.placement.Resets > 0 && h.env.Now < h.straysUntil() }
 
-// adoptAll takes what the shard lacks of an offer. If it can't take all now, it gives no answer, and the offer comes again.
-func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
+// reclaimAll takes what the shard lacks of an offer. If it can't take all now, it gives no answer, and the offer comes again.
+func (h *home) reclaimAll(from cluster.NodeID, m *peerproto.Strays) {
 	id, all := m.ID, true
 	for i := range m.Monitors {
 		if h.full() || h.set.lacksRules() {
 			return
 		}
-		all = h.adopt(&m.Monitors[i]) && all // so that what the later ones need is read meanwhile too
+		all = h.reclaim(&m.Monitors[i]) && all // so that what the later ones need is read meanwhile too
 	}
 	if all {
 		if h.awaitsOffers() {
@@ -53,11 +53,11 @@ func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
 	}
 }
 
-func (h *home) adopt(s *peerproto.Stray) (ok bool) {
+func (h *home) reclaim(s *peerproto.Stray) (ok bool) {
 	stray := replica.Record{Header: replica.Header{
 		Version: s.Version, Rules: s.Rules, RulesDigest: s.RulesDigest, Flags: s.Flags & peerproto.Ended, Touched: s.Touched,
 	}}
-	if h.adoptResolutions(s); h.replica.Latest(s.Key).Version == s.Version {
+	if h.reclaimResolutions(s); h.replica.Latest(s.Key).Version == s.Version {
 		return true
 	}
 	if expired, ok := h.hasExpired(s.Key, stray, s.Deadline); expired || !ok {
@@ -69,7 +69,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 			return true // the key has had all its verdicts
 		}
 	}
-	if h.replica.Latest(s.Key).Version == 0 && !h.adoptExpiry(s, stray) {
+	if h.replica.Latest(s.Key).Version == 0 && !h.reclaimExpiry(s, stray) {
 		return false
 	}
 	rec, ok := h.current(s.Key)
@@ -78,7 +78,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	}
 	if rec.Version == 0 {
 		rec = stray
-		if h.adoptMark(s, &rec, 0) {
+		if h.reclaimMark(s, &rec, 0) {
 			if rec, ok = h.current(s.Key); !ok {
 				return false
 			}
@@ -87,11 +87,11 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	if rec.Flags&peerproto.Expired == 0 && !isMarkedForGood(&rec.Header) && !h.markStray(s.Key, &rec) {
 		return false
 	}
-	return (len(s.Batches) == 0 || h.adoptVerdicts(s.Key, s.Batches)) && (len(s.State) == 0 || h.adoptState(s, stray))
+	return (len(s.Batches) == 0 || h.reclaimVerdicts(s.Key, s.Batches)) && (len(s.State) == 0 || h.reclaimState(s, stray))
 }
 
-// adoptState has a marked monitor go on from a stray's state, if it has had no event of its own. It fails while rules are on their way.
-func (h *home) adoptState(s *peerproto.Stray, stray replica.Record) (ok bool) {
+// reclaimState has a marked monitor go on from a stray's state, if it has had no event of its own. It fails while rules are on their way.
+func (h *home) reclaimState(s *peerproto.Stray, stray replica.Record) (ok bool) {
 	rec, m := h.replica.Latest(s.Key), &h.set.monitor
 	if len(rec.State) > wholeStateBytes || rec.HasParts() || rec.Flags&peerproto.Expired != 0 || h.rulesGone(&stray) {
 		return true
@@ -134,7 +134,7 @@ func (h *home) adoptState(s *peerproto.Stray, stray replica.Record) (ok bool) {
 	return true
 }
 
-// awaitsOffers reports whether an instance that is open in an adopted state may have a verdict in an offer to come. Its timeout would take that one's place.
+// awaitsOffers reports whether an instance that is open in a reclaimed state may have a verdict in an offer to come. Its timeout would take that one's place.
 func (h *home) awaitsOffers() bool {
 	return h.offersEndAt != 0 && (h.env.Now < h.offersEndAt || h.placement.OneCopy)
 }
@@ -157,10 +157,10 @@ func (h *home) withoutJudged(key string, batches [][]byte, tombstone *replica.To
 	return left
 }
 
-// adoptExpiry is revive for a stray. If a late event has revived the key on that disk too, its mark is the one that readers know.
-func (h *home) adoptExpiry(s *peerproto.Stray, stray replica.Record) (ok bool) {
+// reclaimExpiry is revive for a stray. If a late event has revived the key on that disk too, its mark is the one that readers know.
+func (h *home) reclaimExpiry(s *peerproto.Stray, stray replica.Record) (ok bool) {
 	stray.Flags |= peerproto.Expired
-	return h.remembersExpiry(s.Key) && h.adoptMark(s, &stray, h.expiryMark(s.Key).Expiry) ||
+	return h.remembersExpiry(s.Key) && h.reclaimMark(s, &stray, h.expiryMark(s.Key).Expiry) ||
 		h.revive(s.Key) || h.reviveUnder(s.Key, s.Rules) // the newest may lack its entity
 }
 
@@ -197,8 +197,8 @@ func (h *home) remembersExpiry(key string) bool {
 	return h.expiry().Remembers(key, h.replica.Tombstone(key))
 }
 
-// adoptMark logs a monitor that the shard lacks with its mark for an expiry, or for none, if the offer has that. A new one would take its place.
-func (h *home) adoptMark(s *peerproto.Stray, rec *replica.Record, expiry uint64) (found bool) {
+// reclaimMark logs a monitor that the shard lacks with its mark for an expiry, or for none, if the offer has that. A new one would take its place.
+func (h *home) reclaimMark(s *peerproto.Stray, rec *replica.Record, expiry uint64) (found bool) {
 	for _, batch := range s.Batches {
 		for v := range peerproto.Verdicts(s.Key, batch) {
 			if v.Rule == verdict.Monitor && v.Expiry == expiry {
@@ -228,8 +228,8 @@ func (h *home) markStray(key string, rec *replica.Record) (ok bool) {
 	return true
 }
 
-// adoptVerdicts logs the verdicts whose instances have none.
-func (h *home) adoptVerdicts(key string, batches [][]byte) (ok bool) {
+// reclaimVerdicts logs the verdicts whose instances have none.
+func (h *home) reclaimVerdicts(key string, batches [][]byte) (ok bool) {
 	rec := h.replica.Latest(key)
 	given := h.givenOf(key, rec.LastVerdict)
 	if given.unread != 0 {
