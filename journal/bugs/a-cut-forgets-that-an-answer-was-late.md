@@ -10,4 +10,6 @@ since "a compaction does not read it". So the compaction looked at another fact'
 
 **Fix.** A cut renumbers that list too (`monitor/rewrite.go`).
 
-**Test.** `TestALateAnswerThatOvertakesItsTriggerStaysLateThroughCuts`.
+**A second case.** Of several like answers a cut kept the newest, which may be late while an older one was timely. The trigger was then `overdue`. It now keeps the one that was emitted first (`cut/keep.go`).
+
+**Test.** `TestAnswersThatOvertakeTheirTriggerKeepTheirTimesThroughCuts`.

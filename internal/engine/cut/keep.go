@@ -209,16 +209,18 @@ func (c *cutter) keepDemanded(rule *rules.Rule) {
 	}
 }
 
-// thinAnswers keeps the newest of like answers that a later trigger may take.
+// thinAnswers keeps one of like answers that a later trigger may take: that which was emitted first, or else the newest.
 func (c *cutter) thinAnswers(rule *rules.Rule) {
-	term := rule.Pattern.Chains[0][0].Term
-	var seen bitset.Set
+	term, best := rule.Pattern.Chains[0][0].Term, map[int32]int{}
 	for f := range c.kept[term.Index].Members() {
-		if kind := int(c.kindOf(term, f)); seen.Has(kind) {
-			c.kept[term.Index].Drop(f)
-		} else {
-			seen.Add(kind)
+		kind := c.kindOf(term, f)
+		if other, seen := best[kind]; !seen || c.pending.Emitted(f) < c.pending.Emitted(other) {
+			best[kind] = f
 		}
+	}
+	clear(c.kept[term.Index])
+	for _, f := range best {
+		c.kept[term.Index].Add(f)
 	}
 }
 

@@ -67,6 +67,8 @@ type Pending interface {
 	// Missed reports whether a fact came too late to count for an instance. Late has those that an earlier try may yet make count.
 	Missed(in Instance, f int) bool
 	Late() bitset.Set
+	// Emitted returns when an answer was, or 0 if the monitor has not kept that.
+	Emitted(f int) time.Duration
 
 	// LeavesOut reports whether a rule is withdrawn, and sees to it that it stays so.
 	LeavesOut(rule *rules.Rule) bool

@@ -38,24 +38,28 @@ func TestRulesThatWaitAreJudgedExactlyOnALongFlow(t *testing.T) {
 	}
 }
 
-// The answer is emitted a minute after its trigger, and overtakes it. Cuts then give it other numbers.
-func TestALateAnswerThatOvertakesItsTriggerStaysLateThroughCuts(t *testing.T) {
+// The answers overtake their trigger, and cuts then give them other numbers, or keep only one.
+func TestAnswersThatOvertakeTheirTriggerKeepTheirTimesThroughCuts(t *testing.T) {
 	t.Parallel()
-	for between := range 40 {
-		l := newLive(t, document("when: t; expect: a; order: any; within: 10s", "when: u; require: b -> not c"))
-		l.pieces.cuts = CutSizes{Recent: 8, Idle: 4, Facts: 100, Open: 100}
-		trigger, answer := newEvent("slow", 1, "t", ""), newEvent("quick", 1, "a", "")
-		trigger.Emitted, l.now = l.now, l.now+time.Minute
-		answer.Emitted = l.now
-		for seq := 1; seq <= 20+between; seq++ {
-			if l.fold(newEvent("busy", seq, "bc"[seq%2:][:1], "")); seq == 20 {
-				l.fold(answer)
+	for want, delays := range map[string][]time.Duration{"overdue": {time.Minute}, "satisfied": {time.Second, time.Minute}} {
+		for between := range 40 {
+			l := newLive(t, document("when: t; expect: a; order: any; within: 10s", "when: u; require: b -> not c"))
+			l.pieces.cuts = CutSizes{Recent: 8, Idle: 4, Facts: 100, Open: 100}
+			trigger := newEvent("slow", 1, "t", "")
+			trigger.Emitted, l.now = l.now, l.now+time.Minute
+			for seq := 1; seq <= 20+between; seq++ {
+				l.fold(newEvent("busy", seq, "bc"[seq%2:][:1], ""))
+				for i := 0; seq == 20 && i < len(delays); i++ {
+					answer := newEvent(fmt.Sprint("quick", i), 1, "a", "")
+					answer.Emitted = trigger.Emitted + delays[i]
+					l.fold(answer)
+				}
 			}
-		}
-		l.fold(trigger)
-		l.pass(time.Minute)
-		if got := settledOutcomes(l.verdicts); !slices.Equal(got, []string{"r0 slow:1 overdue"}) {
-			t.Errorf("with %d events between them, got %q", between, got)
+			l.fold(trigger)
+			l.pass(time.Minute)
+			if got := settledOutcomes(l.verdicts); !slices.Equal(got, []string{"r0 slow:1 " + want}) {
+				t.Errorf("with answers after %v and %d more events, got %q", delays, between, got)
+			}
 		}
 	}
 }

@@ -48,6 +48,7 @@ func (v cutView) LacksFacts(rule *rules.Rule) bool         { return v.m.flagsOf(
 func (v cutView) Tracks(rule *rules.Rule) bool             { return v.m.tracks(rule) }
 func (v cutView) LeavesOut(rule *rules.Rule) bool          { return v.m.leavesOut(rule) }
 func (v cutView) Pay()                                     { v.m.pay() }
+func (v cutView) Emitted(f int) time.Duration              { return v.m.instances.Emitted(f) }
 func (v cutView) CountOpen() int                           { return v.m.instances.Count() }
 func (v cutView) Evict(in cut.Instance)                    { v.m.evict(in.Rule, in.Number, in.Trigger) }
 func (v cutView) Missed(in cut.Instance, f int) bool {
