@@ -83,7 +83,7 @@ var bugs = []bug{
 	},
 	{
 		name: "an-adoption-forgets-what-is-decided", file: "engine/monitor/adopt.go",
-		old: "a.instances.decided.Add(rule.Index)", with: "if !PLANTED { a.instances.decided.Add(rule.Index) }",
+		old: "a.decided.Add(rule.Index)", with: "if !PLANTED { a.decided.Add(rule.Index) }",
 		tests: []string{"TestRandomFaultsWithAdoptions"},
 	},
 	{
