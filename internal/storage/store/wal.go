@@ -137,15 +137,11 @@ func (w *wal) close() {
 	w.mu.Unlock()
 	w.wake.Ring()
 	w.workers.Wait()
-	_ = w.wake.Close() // it holds no data
 }
 
 // run starts the goroutines that write from head on.
-func (w *wal) run(head int64) (err error) {
-	if w.wake, err = bell.NewBlocking(); err != nil {
-		return err
-	}
-	w.running = true
+func (w *wal) run(head int64) {
+	w.wake, w.running = bell.New(), true
 	w.head.Store(head)
 	w.segments.handOutFrom(head / w.segments.size)
 	ready, stop := make(chan *blockFile), make(chan struct{})
@@ -159,5 +155,4 @@ func (w *wal) run(head int64) (err error) {
 		defer close(stop)
 		w.syncer.run()
 	})
-	return nil
 }

@@ -1,16 +1,14 @@
 package bell
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
 )
 
 func TestNoRingIsLost(t *testing.T) {
-	b, err := NewBlocking()
-	if err != nil {
-		t.Fatal(err)
-	}
+	b := New()
 	const rounds = 5000
 	var sent atomic.Int64
 	taken := make(chan struct{})
@@ -22,23 +20,15 @@ func TestNoRingIsLost(t *testing.T) {
 		}
 	}()
 	for round := int64(1); round <= rounds; round++ {
-		rang, err := b.Wait(time.Duration(round%3) * time.Microsecond) // limits run out as it rings
-		for err == nil && !rang {
-			rang, err = b.Wait(time.Microsecond)
+		for !b.Wait(time.Duration(round%3) * time.Microsecond) { // limits run out as it rings
+			runtime.Gosched()
 		}
-		if err != nil || sent.Load() != round {
-			t.Fatalf("wait %d ended after %d rings: %v", round, sent.Load(), err)
+		if sent.Load() != round {
+			t.Fatalf("wait %d ended after %d rings", round, sent.Load())
 		}
 		taken <- struct{}{}
 	}
-	if rang, err := b.Wait(time.Millisecond); rang || err != nil {
-		t.Errorf("it rang by itself: %v", err)
+	if b.Wait(time.Millisecond) {
+		t.Error("it rang by itself")
 	}
-	if err := b.Close(); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := b.Wait(0); err == nil {
-		t.Error("a closed bell rang")
-	}
-	b.Ring()
 }

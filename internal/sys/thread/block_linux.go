@@ -2,11 +2,10 @@ package thread
 
 import (
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 //go:linkname enterBlockingCall runtime.entersyscallblock
@@ -27,29 +26,29 @@ func block(call, a1, a2, a3, a4 uintptr) (uintptr, syscall.Errno) {
 	return result, errno
 }
 
-// Read waits for some bytes of a descriptor that blocks. They must lie in the heap.
-func Read(fd uintptr, b []byte) error {
-	for {
-		if _, errno := block(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), 0); errno != syscall.EINTR {
-			return errorOf(errno)
-		}
+// Sleeper lets one goroutine wait for a word in the heap to change.
+type Sleeper struct{ limit syscall.Timespec }
+
+// NewSleeper returns one in the heap.
+//
+//go:noinline
+func NewSleeper() *Sleeper { return new(Sleeper) }
+
+const futexWait, futexWake = 128, 129 // within the process
+
+// While waits for Wake if the word has a value, and may return early. It reports false once a limit has passed, unless that is 0.
+func (s *Sleeper) While(word *atomic.Int32, value int32, limit time.Duration) (inTime bool) {
+	var until *syscall.Timespec
+	if limit > 0 {
+		s.limit, until = syscall.NsecToTimespec(int64(limit)), &s.limit
 	}
+	_, errno := block(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWait, uintptr(value), uintptr(unsafe.Pointer(until)))
+	return errno != syscall.ETIMEDOUT
 }
 
-// Watch is the arguments of a wait. It must lie in the heap.
-type Watch struct {
-	fd   unix.PollFd
-	left unix.Timespec
-}
-
-// Await reports whether a descriptor could be read, or has failed, within a limit.
-func (w *Watch) Await(fd uintptr, limit time.Duration) bool {
-	w.fd, w.left = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(limit))
-	for {
-		if n, errno := block(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&w.fd)), 1, uintptr(unsafe.Pointer(&w.left)), 0); errno != syscall.EINTR {
-			return n != 0
-		}
-	}
+// Wake follows a change of the word. It does not tell the scheduler.
+func (*Sleeper) Wake(word *atomic.Int32) {
+	_, _, _ = syscall.RawSyscall(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWake, 1) // it can't fail
 }
 
 // WriteAt writes bytes that lie in the heap to a file, and reports whether it took them all.

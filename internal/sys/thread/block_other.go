@@ -3,31 +3,34 @@
 package thread
 
 import (
+	"cmp"
 	"errors"
-	"syscall"
+	"math"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// Read waits for some bytes of a descriptor that blocks.
-func Read(fd uintptr, b []byte) error {
-	for {
-		if _, err := syscall.Read(int(fd), b); !errors.Is(err, syscall.EINTR) {
-			return err
-		}
+// Sleeper lets one goroutine wait for a word to change.
+type Sleeper struct{ woken chan struct{} }
+
+// NewSleeper returns one.
+func NewSleeper() *Sleeper { return &Sleeper{make(chan struct{}, 1)} }
+
+// While waits for Wake, and may return early. It reports false once a limit has passed, unless that is 0.
+func (s *Sleeper) While(_ *atomic.Int32, _ int32, limit time.Duration) (inTime bool) {
+	select {
+	case <-s.woken:
+		return true
+	case <-time.After(cmp.Or(limit, math.MaxInt64)):
+		return false
 	}
 }
 
-// Watch is the arguments of a wait.
-type Watch struct{}
-
-// Await reports whether a descriptor could be read, or has failed, within a limit.
-func (*Watch) Await(fd uintptr, limit time.Duration) bool {
-	for {
-		if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, int(limit.Milliseconds())+1); !errors.Is(err, syscall.EINTR) {
-			return n != 0
-		}
+// Wake follows a change of the word.
+func (s *Sleeper) Wake(*atomic.Int32) {
+	select {
+	case s.woken <- struct{}{}:
+	default:
 	}
 }
 
