@@ -41,6 +41,8 @@ export class Pump implements Keeper {
   #exiting = false;
   #want = 0;
   #ticks = 0;
+  #stride = 1;
+  #stored = 0;
   #tickAt = Infinity;
   #stepAt = Infinity;
   #timer: NodeJS.Timeout | undefined;
@@ -110,15 +112,17 @@ export class Pump implements Keeper {
     for (const line of this.#lines) line.flush();
     const isWaiting = this.#lines.some((line) => line.index !== undefined && line.waited !== undefined);
     if (isWaiting || this.ledger.notes.anyOpen || !this.ledger.isSettled)
-      this.#tickAt = Math.min(this.#tickAt, time + TICK_MS);
+      this.#tickAt = Math.min(this.#tickAt, time + TICK_MS * this.#stride);
     this.#stepBy(Math.min(this.#tickAt, this.#needsNode ? this.#rota.dialAt : Infinity));
   }
 
   #tick(): void {
     this.#tickAt = Infinity;
-    if (++this.#ticks % PROBE_TICKS === 0) this.ledger.notes.probe();
+    this.#ticks = (this.#ticks % PROBE_TICKS) + this.#stride;
+    if (this.#ticks >= PROBE_TICKS) this.ledger.notes.probe();
     this.ledger.storeDrops();
     this.#ring.file?.mend();
+    if (this.#skipsPoll()) return;
     for (const line of this.#lines) {
       // It does not count the time that has passed, so that a pause of this process blames nobody.
       if (line.waited !== undefined && !courierIsStarting()) line.waited += TICK_MS;
@@ -126,6 +130,19 @@ export class Pump implements Keeper {
       if (line.index !== undefined && (line.waited ?? 0) >= patienceMs) line.fail("it did not answer in time");
       else if (line.socket && (line === this.#local || this.#dialled.includes(line))) this.#poll(line);
     }
+  }
+
+  /** A progress that moves in the file is as good as an answer, and the next tick is left out. */
+  #skipsPoll(): boolean {
+    const [local, ring, rested, before] = [this.#local, this.#ring, this.#stride > 1, this.#stored];
+    this.#stride = 1;
+    if (!local || this.#lines.length > 1 || local.waited !== undefined) return false;
+    if (this.#want > ring.progress.settled) return false;
+    ring.look();
+    this.#stored = ring.progress.free + ring.progress.acked;
+    if (ring.progress.free < ring.tail && this.#stored > before) this.#stride = 2;
+    else if (ring.progress.free < ring.tail && rested) local.waited = 2 * TICK_MS;
+    return this.#stride > 1;
   }
 
   #poll(line: Line): void {

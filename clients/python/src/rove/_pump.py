@@ -51,6 +51,7 @@ class Pump:
         self._began = math.inf
         self._want = self._ticks = 0
         self._tick_at = math.inf
+        self._stride, self._stored = 1, 0
 
     @functools.cached_property
     def bell(self) -> Bell:
@@ -155,7 +156,7 @@ class Pump:
         with LOCK:
             is_waiting = any(line.waited is not None and line.index is not None for line in self._lines)
             if is_waiting or self._ledger.notes.unended or not self._ledger.is_settled:
-                self._tick_at = min(self._tick_at, began + TICK)
+                self._tick_at = min(self._tick_at, began + TICK * self._stride)
             self.will_look = self._tick_at < math.inf and self._line is self._local is not None
         with _Selector() as selector:
             for source in self.bell.socket, *([file.listener] if file else []):
@@ -171,14 +172,16 @@ class Pump:
         return ready
 
     def _tick(self) -> None:
-        self._tick_at, self._ticks = math.inf, self._ticks + 1
+        self._tick_at, self._ticks = math.inf, self._ticks % _PROBE_TICKS + self._stride
         if self._ring.file:
             self._ring.file.mend()
         with LOCK:
-            if self._ticks % _PROBE_TICKS == 0:
+            if self._ticks >= _PROBE_TICKS:
                 self._ledger.notes.probe()
             if self._ledger.store_drops():
                 self.end_in_pool()
+            if self._skips_poll():
+                return
         for line in list(self._lines):
             if line.waited is not None:
                 line.waited += TICK  # and not the time that has passed, so that a pause of this process blames nobody
@@ -186,6 +189,20 @@ class Pump:
                 self._fail(line, "it did not answer in time")
             elif line.is_open and (line is self._local or line in self._dialled):
                 self._poll(line)
+
+    def _skips_poll(self) -> bool:
+        """A progress that moves in the file is as good as an answer, and the next tick is left out."""
+        local, ring, rested = self._local, self._ring, self._stride > 1
+        self._stride = 1
+        if not local or len(self._lines) > 1 or local.waited is not None or self._want > ring.progress.settled:
+            return False
+        ring.look()
+        before, self._stored = self._stored, ring.progress.free + ring.progress.acked
+        if ring.progress.free < ring.tail and self._stored > before:
+            self._stride = 2
+        elif ring.progress.free < ring.tail and rested:
+            local.waited = 2 * TICK
+        return self._stride > 1
 
     def _poll(self, line: Line) -> None:
         line.want, line.waited = self._want, line.waited or 0

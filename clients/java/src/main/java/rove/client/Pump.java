@@ -42,6 +42,8 @@ final class Pump implements Line.Keeper {
   private Line claimed;
   private long tickAt = Time.NEVER;
   private long ticks;
+  private long stride = 1;
+  private long stored;
 
   /** The hook hears that a step is due. It must not block. */
   Pump(Settings settings, Ledger ledger, Notes notes, Runnable onChange) {
@@ -120,20 +122,22 @@ final class Pump implements Line.Keeper {
     boolean more = line() != null && line().open && send(line());
     boolean waiting = false;
     for (Line line : lines) waiting |= line.isDialled() && line.waited >= 0;
-    if (waiting || notes.anyOpen() || !ledger.isSettled()) tickAt = Math.min(tickAt, now + TICK);
+    if (waiting || notes.anyOpen() || !ledger.isSettled()) tickAt = Math.min(tickAt, now + TICK * stride);
     ledger.notifyAll();
     return more ? now : Math.min(tickAt, needsNode() ? rota.dialAt : Time.NEVER);
   }
 
   private void tick() {
     tickAt = Time.NEVER;
-    if (++ticks % PROBE_TICKS == 0 && notes.anyOpen()) ledger.storeNotes(notes.probe());
+    ticks = ticks % PROBE_TICKS + stride;
+    if (ticks >= PROBE_TICKS && notes.anyOpen()) ledger.storeNotes(notes.probe());
     ledger.storeDrops();
     try {
       if (ring.file != null) ring.file.mend();
     } catch (IOException e) {
       settings.errors().report(RoveException.Code.CONNECTION, "the ring has lost its socket: " + e);
     }
+    if (skipsPoll()) return;
     for (Line line : lines) {
       if (line.waited >= 0) line.waited += TICK; // and not the time that has passed, so that a pause blames nobody
       if (line.isDialled() && line.waited >= (line.orphan == null ? rota.patience() : ADOPTION_PATIENCE)) {
@@ -142,6 +146,22 @@ final class Pump implements Line.Keeper {
         poll(line);
       }
     }
+  }
+
+  /** A progress that moves in the file is as good as an answer, and the next tick is left out. */
+  private boolean skipsPoll() {
+    boolean rested = stride > 1;
+    stride = 1;
+    if (local == null || lines.size() > 1 || local.waited >= 0 || want > ring.progress.settled()) return false;
+    ring.look();
+    long before = stored;
+    stored = ring.progress.free() + ring.progress.acked();
+    if (ring.progress.free() < ring.tail && stored > before) {
+      stride = 2;
+    } else if (ring.progress.free() < ring.tail && rested) {
+      local.waited = 2 * TICK;
+    }
+    return stride > 1;
   }
 
   private void poll(Line line) {
