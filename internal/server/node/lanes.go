@@ -2,7 +2,6 @@ package node
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,29 +25,20 @@ type worker struct {
 }
 
 // run starts the goroutines, unless they are running. They call wake after each turn.
-func (r *runner) run(lanes int, wake func()) (err error) {
-	if r.workers == nil {
-		r.workers = make([]worker, lanes)
+func (r *runner) run(lanes int, wake func()) {
+	if r.workers != nil {
+		return
 	}
+	r.workers = make([]worker, lanes)
 	for i := range r.workers {
-		if w := &r.workers[i]; w.bell == nil {
-			if w.bell, err = bell.NewBlocking(); err != nil {
-				return err
-			}
-			r.ended.Go(func() { r.serve(w, wake) })
-		}
+		w := &r.workers[i]
+		w.bell = bell.New()
+		r.ended.Go(func() { r.serve(w, wake) })
 	}
-	return nil
 }
 
 func (r *runner) serve(w *worker, wake func()) {
-	for {
-		if _, err := w.bell.Wait(0); err != nil {
-			panic(err) // its pipe is open until this has returned
-		}
-		if w.turn == nil {
-			return
-		}
+	for w.bell.Wait(0); w.turn != nil; w.bell.Wait(0) {
 		w.began = time.Now()
 		w.turn()
 		r.worked.Add(int64(time.Since(w.began)))
@@ -60,15 +50,11 @@ func (r *runner) serve(w *worker, wake func()) {
 // stop ends the goroutines, after their turns.
 func (r *runner) stop() {
 	r.Wait()
-	started := slices.DeleteFunc(slices.Clone(r.workers), func(w worker) bool { return w.bell == nil })
-	for i, w := range started {
+	for i := range r.workers {
 		r.workers[i].turn = nil
-		w.bell.Ring()
+		r.workers[i].bell.Ring()
 	}
 	r.ended.Wait()
-	for _, w := range started {
-		_ = w.bell.Close() // it holds no data
-	}
 }
 
 // Start implements core.Runner.
