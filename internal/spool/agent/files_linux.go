@@ -164,7 +164,8 @@ func (s *session) attach(f *ringFile, add bells) (stop func(), err error) {
 func (a *Agent) borrow(ctx context.Context, f *ringFile, id *ring.Identity, conn net.Conn, route Route, bell bells) {
 	l, s := &line{conn: conn}, a.newSession(id, nil, a.reporter(id.Process))
 	defer l.close(nil)
-	if _, refusal := route(id); refusal == nil {
+	_, datesEvents := ring.Lead(id.Boot)
+	if _, refusal := route(id); refusal == nil && datesEvents {
 		l.send(clientproto.Borrow, nil)
 	}
 	kind, payload, err := clientproto.ReadLineFrame(conn, nil)
