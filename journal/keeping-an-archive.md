@@ -27,9 +27,10 @@ The price is that a node's crash is always a gap, since its log is not synced. N
 
 A log can lose events in six ways: a full queue, a failed write, expiry, blanking, a crash and a new disk. Recording each would take six mechanisms. So each event gets a number when it is appended, in four bytes that a bundled record did not use, and a reader that sees the numbers skip has a gap between the two times.
 
-Two guesses were wrong:
+Three guesses were wrong:
 
 - New logs first began at 1. The random test found the hole at its second seed: a node that had been read while still empty took events, and came back with a new disk, whose first number was just the one expected. A log's origin is now drawn at random.
+- The numbers were thought to cover every change of disk. Among 700 seeds, one replaced the disk of a node that was known and had not yet been read, so that the new log looked whole. The archiver now also watches the view for a displaced disk. The same sweep found that a restarted archiver forgot which nodes had been working.
 - A crash first made both parts of the log doubtful. On real processes, that made a gap of 19 s for an archiver whose disk had been full, where one that kept up had 6 s. The part for short retentions was empty, so nothing bounded its loss. A part now counts as in use only once an entity is routed to it.
 
 A node that leaves takes its log with it, and with machines leaving hourly each would be a gap. So a stopping node waits until the archivers that read it lately have confirmed its end. Ninety real nodes joined, took events and left in three waves, with no gap. Their stops took 0.15 to 1.2 s.

@@ -96,7 +96,7 @@ func (t *trial) harmlessFault() {
 		t.start()
 	case 1: // a power cut leaves anything after the last commit
 		t.kill()
-		if last, _ := lastHour(t.Dir, t.Part); last != nil {
+		if last, _ := lastHour(t.Dir, t.Part); last != nil && (last.Files[events] == nil || last.Files[events].fits(last.path(events))) {
 			must(t.T, durable.Write(last.path(events), os.O_APPEND, []byte("\x1f\x8b\x00\x00torn")))
 		}
 		t.start()
@@ -138,13 +138,18 @@ func (t *trial) harmlessFault() {
 func (t *trial) lossyFault() {
 	t.kill()
 	defer t.start()
+	var m *machine
+	t.locked(func() {
+		if m = t.up(); t.IntN(3) == 0 { // no archiver has seen this one
+			m = t.add()
+		}
+	})
 	t.send(20)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	m := t.up()
 	t.world.stop(m)
 	segments, _ := filepath.Glob(filepath.Join(m.dir, "*.events"))
-	switch t.IntN(5) {
+	switch t.IntN(7) {
 	case 0: // a crash
 		must(t.T, os.Remove(filepath.Join(m.dir, "number")))
 		t.damage(segments, 3)
@@ -152,7 +157,7 @@ func (t *trial) lossyFault() {
 		t.damage(segments, 3)
 	case 2:
 		m.dir, m.Displaced = filepath.Join(t.TempDir(), "trace"), m.Incarnation
-	case 3:
+	case 3, 5, 6:
 		m.forgotten, t.patience = t.IntN(2) == 0, 5*t.every
 		t.add()
 		return

@@ -22,14 +22,15 @@ type node struct {
 	Name   string             `json:"name"`
 	Cursor schema.TraceCursor `json:"cursor"`
 	// Ended is the incarnation whose last events have been read, if no other has been since.
-	Ended uint64 `json:"ended,omitzero,string"`
+	Ended     uint64 `json:"ended,omitzero,string"`
+	Displaced uint64 `json:"displaced,omitzero,string"` // as in the last roster
 	// Born is a time at which it had no events yet, or is zero. Through is how far they are accounted for.
 	Born    time.Time `json:"born,omitzero"`
 	Through time.Time `json:"through,omitzero"`
 	// WorkedAt is the time from which it has been seen not to work, or else that of the last roster.
 	WorkedAt time.Time `json:"worked_at"`
+	Working  bool      `json:"working,omitzero"`
 
-	working      bool
 	asked        bool
 	failingSince time.Time
 	failure      string
@@ -59,7 +60,8 @@ func (a *archiver) takeRoster(r *schema.Roster, at time.Time) error {
 	}
 	for id, n := range s.Nodes {
 		if !listed[id] {
-			if delete(s.Nodes, id); at.Sub(n.Through) > a.patience || n.working {
+			accounted := n.Ended != 0 || !n.Working && !n.Through.Before(n.WorkedAt)
+			if delete(s.Nodes, id); !accounted || at.Sub(n.Through) > a.patience {
 				a.lose(events, n.Through, at, "the node "+n.Name+" has gone unread")
 			}
 		}
@@ -72,15 +74,17 @@ func (a *archiver) takeMember(member schema.RosterNode, at time.Time) {
 	n := a.Resume.Nodes[member.ID]
 	if n == nil {
 		n = &node{Born: a.Resume.RosterAt, Through: a.Resume.RosterAt, WorkedAt: at}
-		if a.Resume.Nodes[member.ID] = n; member.Displaced != 0 {
-			a.lose(events, n.Born, at, "the node "+member.Name+" has had another disk")
-		}
+		a.Resume.Nodes[member.ID] = n
+	}
+	// A new log looks whole to a cursor that has read nothing, and may have been read since the last roster.
+	if member.Displaced != n.Displaced && member.Displaced != n.Ended {
+		a.lose(events, later(n.Born, n.Through.Add(-a.patience)), at, "the node "+member.Name+" has had another disk")
 	}
 	// While no archiver looked, it may have worked again.
-	if member.Working || n.working || at.Sub(a.Resume.RosterAt) > a.patience {
+	if member.Working || n.Working || at.Sub(a.Resume.RosterAt) > a.patience {
 		n.WorkedAt = at
 	}
-	n.Name, n.working = member.Name, member.Working
+	n.Name, n.Working, n.Displaced = member.Name, member.Working, member.Displaced
 	switch {
 	case n.Ended == member.Incarnation:
 		n.Through, n.failingSince = at, time.Time{}
@@ -103,7 +107,7 @@ func (a *archiver) ask(id cluster.NodeID, n *node) {
 	}
 	n.asked = true
 	call := schema.TraceCall{Reader: a.config.reader, Node: id, Cursor: n.Cursor, Entity: a.Entity, Part: a.Part, Ended: n.Ended}
-	name, likely := n.Name, n.working && n.failingSince.IsZero()
+	name, likely := n.Name, n.Working && n.failingSince.IsZero()
 	a.spawn(func() func() error {
 		if likely { // the others would keep their turns for seconds, with nothing to hold
 			select {

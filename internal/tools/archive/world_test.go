@@ -207,6 +207,9 @@ func (a *archiving) kill() {
 	for _, pattern := range []string{"*.json", "*.gz", ".seen*"} {
 		for _, path := range a.files(pattern) {
 			text, err := os.ReadFile(path)
+			if os.IsNotExist(err) { // an archiver that has just started removes what no commit counts
+				continue
+			}
 			must(a.T, err)
 			must(a.T, os.WriteFile(filepath.Join(next, filepath.Base(path)), text, 0o600))
 		}
