@@ -217,6 +217,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [where-old-formats-live](where-old-formats-live.md) | Why the migrations were not in one package. | superseded by [one-home-for-old-formats](one-home-for-old-formats.md) |
 | [one-home-for-old-formats](one-home-for-old-formats.md) | How old disks are migrated beside themselves, and what can't be. | current |
 | [state-has-owners](state-has-owners.md) | How the monitor and the home were divided into packages, and what that cost. | current |
+| [what-is-left-to-delete](what-is-left-to-delete.md) | What was deleted, where nothing was found, and what a smaller tree would cost. | current |
 | [when-a-disk-may-go](when-a-disk-may-go.md) | The one rule that says when a disk is no longer needed. | current |
 
 ## Storage

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`Monitor` had about 540 methods in 79 files, and a shard's `home` about 300. Any of them could change any field. The functions were short, but no mechanism could be read or tested by itself,
+`Monitor` had 558 methods in 79 files, and a shard's `home` 312. Any of them could change any field. The functions were short, but no mechanism could be read or tested by itself,
 and a scratch buffer that two of them shared gave [a false violation](bugs/a-wide-join-loses-its-past.md).
 A cut that renumbered only what it took a compaction to read [let a late answer pass](bugs/a-cut-forgets-that-an-answer-was-late.md). Both came to light while each field was given its owner.
 
@@ -48,10 +48,12 @@ Instructions for each operation, counted by Valgrind with the collector off:
 | `Total`, a line | 141.6 million | not counted | 144.2 million |
 | `Total`, a web | 263.4 million | not counted | 271.3 million |
 
-The split alone cost a hop 4%, mostly for calls through `Facts` and for the second array. Reading a digest in one step won that back, and is a gain that the old code could have had too.
-A first `order.Added` returned its row by value, and made the web's total 25% slower. It now fills the caller's row, and a column that is ready is found without a call. **Long keys and totals are still 2 to 3% slower.**
+Those counts are from before `instance` and `wording` moved, after which `Hop` took 7,817 and `EndlessKey` with seven sources 33,580.
 
-The engine grew by about 1,100 lines, and the protocol by 300: interfaces, accessors, imports and the comments of exported names. The review had guessed 0.
+The split alone cost a hop 4%, mostly for calls through `Facts` and for the second array. Reading a digest in one step won that back, and is a gain that the old code could have had too.
+A first `order.Added` returned its row by value, and made the web's total 25% slower. It now fills the caller's row, and a column that is ready is found without a call. **Long keys and totals are still 2 to 4% slower.**
+
+The engine grew by about 1,370 lines, and the protocol by 400: interfaces, accessors, imports and the comments of exported names. The review had guessed 0.
 
 ## Words
 
@@ -68,4 +70,4 @@ The engine grew by about 1,100 lines, and the protocol by 300: interfaces, acces
 
 Connections and rings are still adopted, and scans of tables still have cursors, in the words' usual senses. The names of wire constants stay, since `verify/numbers` pins them, so an errand still means two things.
 
-`Monitor` still has 390 methods. The waiting room, the sources with their rows, doubt and adoption each read and write the state's log directly, so each would first need the log as an owner of its own.
+`Monitor` still has 390 methods, and `home` 244. The waiting room, the sources with their rows, doubt and adoption each read and write the state's log directly, so each would first need the log as an owner of its own.
