@@ -28,7 +28,7 @@ type Mapping struct {
 	// Digest covers all that decides which events there are, and what they follow.
 	Digest uint64
 
-	unclearStarts []string
+	unclearStarts, unknownStarts []string
 }
 
 // ReadRecords is Read for a log, whose items may name a record's own id, seq and time.

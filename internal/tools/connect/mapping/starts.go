@@ -34,6 +34,8 @@ func (m *Mapping) ReadStarts(field rules.Field) map[string][]string {
 			m.unclearStarts = append(m.unclearStarts, start)
 		} else if len(having) > 0 {
 			starts[having[0].Entity] = append(starts[having[0].Entity], start)
+		} else {
+			m.unknownStarts = append(m.unknownStarts, start)
 		}
 	}
 	return starts
@@ -43,5 +45,8 @@ func (m *Mapping) ReadStarts(field rules.Field) map[string][]string {
 func (m *Mapping) WarnOfStarts(log *slog.Logger) {
 	if len(m.unclearStarts) > 0 {
 		log.Warn("several entities have these types, so they start none: write starts: {ENTITY: [TYPE]}", "types", m.unclearStarts)
+	}
+	if len(m.unknownStarts) > 0 {
+		log.Warn("no item gives these types, so they start no key: check starts", "types", m.unknownStarts)
 	}
 }

@@ -21,7 +21,7 @@ type cursor struct {
 	// Sent lies past every commit whose rows were sent, unless Open says that a reader may have sent more, which a standby may lack.
 	Sent int64 `json:"sent,omitempty"`
 	Open bool  `json:"open,omitempty"`
-	// Publication is its name, and Published a digest of what it covers.
+	// Publication is its name, and Published the summary of its census.
 	Publication string `json:"publication"`
 	Published   string `json:"published"`
 	// Seen has the kinds of events that rows have given, of the items that list no types.

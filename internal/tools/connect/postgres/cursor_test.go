@@ -1,11 +1,13 @@
 package postgres
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/tools/connect/progress"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestANewTimelineIsABreakUnlessItHasAllThatWasSent(t *testing.T) {
@@ -49,4 +51,14 @@ func TestASlotKeepsItsPublication(t *testing.T) {
 	if _, cause, err := resume(stored, f); err != nil || cause == "" {
 		t.Errorf("a new slot gives %q and %v", cause, err)
 	}
+}
+
+// The killed reader may have sent rows past its cursor, which a restore to that cursor undoes. A crash of the server leaves the same picture.
+func TestARestoreToAKilledReadersCursorIsABreak(t *testing.T) {
+	stored := &cursor{Cursor: progress.Cursor{Offset: 200}, Database: "d", Timeline: 1, Last: landmark{150, 1}, Sent: 151, Open: true}
+	got, cause, err := resume(stored, found{lineage: lineage{"d", 1, nil}, sighting: sighting{confirmed: 100, end: 300}})
+	if err == nil && cause == "" && got.proofFrom(100).want == stored.Last { // which the restored log has
+		err = errors.New("no break is found")
+	}
+	known.Bug(t, err, "no break is found")
 }

@@ -47,8 +47,12 @@ type shop struct {
 }
 
 func startShop(t *testing.T, rules, types string) *shop {
+	return startShopWith(t, invoiceSchema, rules, types)
+}
+
+func startShopWith(t *testing.T, schema, rules, types string) *shop {
 	t.Parallel()
-	s := &shop{t: t, db: pgtest.StartLogical(t, invoiceSchema), cluster: localtest.Start(t, rules)}
+	s := &shop{t: t, db: pgtest.StartLogical(t, schema), cluster: localtest.Start(t, rules)}
 	s.mapping = fmt.Sprintf(`
 - postgres: {url-env: %s, publication: rove, slot: rove}
   events:

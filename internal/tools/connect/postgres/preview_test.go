@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"database/sql"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	connector "rove.example/rove/internal/tools/connect"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 )
 
@@ -147,4 +149,45 @@ func TestMistakesInTheFileHaveTheirCauses(t *testing.T) {
 			t.Errorf("%s gave %v", c[1], err)
 		}
 	}
+}
+
+func TestAPartitionWithNoFullIdentityGivesNoFalseOldValues(t *testing.T) {
+	t.Parallel()
+	db := pgtest.StartLogical(t, `CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); CREATE PUBLICATION rove FOR TABLE t WITH (publish_via_partition_root);
+		CREATE TABLE narrow PARTITION OF t FOR VALUES FROM (0) TO (10); CREATE TABLE wide PARTITION OF t FOR VALUES FROM (10) TO (20);
+		ALTER TABLE t REPLICA IDENTITY FULL; ALTER TABLE wide REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 1), (2, 2), (10, 10)`)
+	got, log, err := preview(t, db, "rove", "old", 6, "UPDATE t SET n = 3 WHERE id = 1", "UPDATE t SET n = NULL WHERE id = 10", "UPDATE t SET id = 4 WHERE id = 1",
+		"DELETE FROM t WHERE id = 2", "ALTER TABLE narrow REPLICA IDENTITY FULL; UPDATE t SET n = 5 WHERE id = 4", "DELETE FROM t WHERE id = 10")
+	if want := `{"id":1} {"id":10,"n":10} {"id":1} {"id":2} {"id":4,"n":3} {"id":10,"n":null}`; err != nil || strings.Join(got, " ") != want {
+		t.Errorf("got %s and %v, want %s:\n%s", got, err, want, log)
+	}
+}
+
+// startIn starts a server whose database has an encoding.
+func startIn(t *testing.T, encoding string) *pgtest.Server {
+	t.Parallel()
+	db := pgtest.StartLogical(t, "")
+	db.Exec("CREATE DATABASE encoded TEMPLATE template0 ENCODING " + encoding)
+	check(t, db.DB.Close())
+	var err error
+	db.URL = strings.Replace(db.URL, "/postgres?", "/encoded?client_encoding=UTF8&", 1)
+	db.DB, err = sql.Open("pgx", db.URL)
+	check(t, err)
+	return db
+}
+
+func TestAByteThatIsNoCharacterCostsOnlyItsValue(t *testing.T) {
+	db := startIn(t, "WIN1252")
+	db.Exec(`CREATE TABLE "é" (n int, "€" text); CREATE PUBLICATION "ö" FOR ALL TABLES`)
+	got, log, err := preview(t, db, "ö", "{t: table, r: new}", 2, `INSERT INTO "é" VALUES (1, E'\x81')`, `INSERT INTO "é" VALUES (2, 'ß€')`)
+	if want := `{"t":"é","r":{"n":1}} {"t":"é","r":{"n":2,"€":"ß€"}}`; err != nil || strings.Join(got, " ") != want {
+		t.Errorf("got %s and %v, want %s:\n%s", got, err, want, log)
+	}
+}
+
+func TestAByteThatIsNoCharacterInARareEncodingStopsNoSource(t *testing.T) {
+	db := startIn(t, "ISO_8859_7")
+	db.Exec("CREATE TABLE t (v text); CREATE PUBLICATION rove FOR ALL TABLES")
+	_, _, err := preview(t, db, "rove", "new", 1, `INSERT INTO t VALUES (E'\xff')`)
+	known.Bug(t, err, "has no equivalent")
 }

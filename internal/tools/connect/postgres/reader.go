@@ -47,8 +47,10 @@ type reader struct {
 	rows   int
 
 	tables map[uint32]*table
-	codecs map[uint32]encoder
-	row    row
+	// described has those that have come since the last row.
+	described []*table
+	codecs    map[uint32]encoder
+	row       row
 
 	entities, open []string
 	process        string
@@ -93,6 +95,12 @@ func (r *reader) read(ctx context.Context) error {
 
 func (r *reader) step(ctx context.Context) error {
 	message, passed, err := r.stream.receive()
+	if _, describes := message.(*pglogrepl.RelationMessage); describes && len(r.described) == 0 && !r.hasLookedSinceCommit() {
+		// The server describes its tables again after a change to them. If it has ended the stream, that has the cause.
+		if _, err := r.look(ctx); err != nil && !errors.Is(err, errSlotGone) {
+			return err
+		}
+	}
 	switch m := message.(type) {
 	case nil:
 		if err == nil && r.begin == nil {
@@ -109,11 +117,9 @@ func (r *reader) step(ctx context.Context) error {
 		} else {
 			r.reached = place{int64(m.TransactionEndLSN), last}
 		}
-		r.begin = nil
+		r.begin, r.described = nil, nil
 	case *pglogrepl.RelationMessage:
-		if r.tables[m.RelationID], err = r.describe(ctx, m); err == nil {
-			_, err = r.look(ctx) // the server describes its tables again after a change to the publication
-		}
+		err = r.describe(ctx, m)
 	case *pglogrepl.InsertMessage:
 		err = r.take(ctx, m.RelationID, change{op: "insert", new: m.Tuple})
 	case *pglogrepl.UpdateMessage:
@@ -121,11 +127,19 @@ func (r *reader) step(ctx context.Context) error {
 	case *pglogrepl.DeleteMessage:
 		err = r.take(ctx, m.RelationID, change{op: "delete", old: m.OldTuple})
 	case *pglogrepl.TruncateMessage:
-		if r.proof == nil {
+		if r.described = nil; r.proof == nil {
 			r.breakHere("a table was truncated")
 		}
 	}
 	return err
+}
+
+// hasLookedSinceCommit spares a reader that lags a query for each of thousands of tables. It allows for a commit that shows late.
+func (r *reader) hasLookedSinceCommit() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.seen[len(r.seen)-1]
+	return r.begin != nil && last.end > int64(r.begin.FinalLSN) && last.at.Sub(r.begin.CommitTime.Add(r.skew)) > lookInterval
 }
 
 // pass notes that every commit before a position has come.
@@ -158,7 +172,12 @@ func (r *reader) breakHere(cause string) {
 func (r *reader) take(ctx context.Context, relation uint32, c change) (err error) {
 	if r.begin == nil || r.tables[relation] == nil {
 		return errors.New("the server sent a row with no transaction or no table")
-	} else if r.proof != nil {
+	}
+	// A row that is published under its root follows the descriptions of that and of its own partition.
+	if d := r.described; len(d) == 2 && d[0].id == relation {
+		d[0].notePartition(d[1])
+	}
+	if r.described = nil; r.proof != nil {
 		return nil
 	}
 	r.row.reset(r.tables[relation], r.begin, c)

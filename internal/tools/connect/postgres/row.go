@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,9 +20,12 @@ var null = []byte("null")
 
 // table is one as it was at the rows that follow its description.
 type table struct {
+	id                   uint32
 	name                 string
 	nameJSON, schemaJSON []byte
 	columns              []column
+	// narrow has its partitions whose replica identity lacks a column, since ALTER TABLE does not pass FULL on to them.
+	narrow map[uint32]*table
 }
 
 type column struct {
@@ -29,22 +33,41 @@ type column struct {
 	// member is the name as JSON, with its colon.
 	member []byte
 	// identifies says that it is a part of the replica identity, which is all that the log has of an old row.
-	identifies bool
-	encode     encoder
+	// partly says that it is none in some partition, whose old rows have null for it.
+	identifies, partly bool
+	encode             encoder
 }
 
-func (r *reader) describe(ctx context.Context, m *pglogrepl.RelationMessage) (_ *table, err error) {
+func (r *reader) describe(ctx context.Context, m *pglogrepl.RelationMessage) (err error) {
 	text := func(name string) []byte { return event.AppendString(nil, strings.ToValidUTF8(name, "\uFFFD")) }
-	t := &table{name: m.RelationName, nameJSON: text(m.RelationName), schemaJSON: text(m.Namespace)}
+	t := &table{id: m.RelationID, name: m.RelationName, nameJSON: text(m.RelationName), schemaJSON: text(m.Namespace), narrow: map[uint32]*table{}}
+	if former := r.tables[t.id]; former != nil {
+		t.narrow = former.narrow
+	}
 	for _, c := range m.Columns {
 		if r.codecs[c.DataType] == nil {
 			if r.codecs[c.DataType], err = r.db.encoderOf(ctx, c.DataType); err != nil {
-				return nil, err
+				return err
 			}
 		}
-		t.columns = append(t.columns, column{c.Name, append(text(c.Name), ':'), c.Flags&1 != 0, r.codecs[c.DataType]})
+		t.columns = append(t.columns, column{c.Name, append(text(c.Name), ':'), c.Flags&1 != 0, false, r.codecs[c.DataType]})
 	}
-	return t, nil
+	r.tables[t.id], r.described = t, append(r.described, t)
+	return nil
+}
+
+func (t *table) notePartition(partition *table) {
+	if delete(t.narrow, partition.id); slices.ContainsFunc(partition.columns, func(c column) bool { return !c.identifies }) {
+		t.narrow[partition.id] = partition
+	}
+	for i := range t.columns {
+		c := &t.columns[i]
+		for _, p := range t.narrow {
+			if c.partly = slices.ContainsFunc(p.columns, func(own column) bool { return own.name == c.name && !own.identifies }); c.partly {
+				break
+			}
+		}
+	}
 }
 
 // change is what the log has of a row. An update has an old one only if its identity is full, large or changed.
@@ -94,19 +117,21 @@ func valueIn(tuple *pglogrepl.TupleData, i int) *pglogrepl.TupleDataColumn {
 }
 
 func (r *row) newValue(i int) *pglogrepl.TupleDataColumn {
-	if value := valueIn(r.new, i); value != nil || !r.columns[i].identifies {
+	if value := valueIn(r.new, i); value != nil {
 		return value
 	}
-	return valueIn(r.old, i)
+	return r.oldValue(i)
 }
 
 func (r *row) oldValue(i int) *pglogrepl.TupleDataColumn {
-	if !r.columns[i].identifies {
+	switch c, value := &r.columns[i], valueIn(r.old, i); {
+	case !c.identifies, c.partly && (value == nil || value.DataType == pglogrepl.TupleDataTypeNull):
 		return nil
-	} else if r.old == nil {
+	case r.old == nil:
 		return valueIn(r.new, i)
+	default:
+		return value
 	}
-	return valueIn(r.old, i)
 }
 
 func (r *row) object(kept *[]byte, valueOf func(int) *pglogrepl.TupleDataColumn) []byte {
@@ -137,9 +162,12 @@ func (r *row) object(kept *[]byte, valueOf func(int) *pglogrepl.TupleDataColumn)
 func (r *row) explain(failure error) error {
 	for i, c := range r.columns {
 		lacksNew := r.op == "update" && r.newValue(i) == nil && strings.Contains(failure.Error(), "new."+c.name)
-		if lacksNew || r.op != "insert" && !c.identifies && strings.Contains(failure.Error(), "old."+c.name) {
-			return fmt.Errorf("%w: the log has old values, and large ones that did not change, only if the table has REPLICA IDENTITY FULL", failure)
+		if lacksNew || r.op != "insert" && r.oldValue(i) == nil && strings.Contains(failure.Error(), "old."+c.name) {
+			return fmt.Errorf("%w: the log has old values, and large ones that did not change, only if the table and each of its partitions has REPLICA IDENTITY FULL", failure)
 		}
+	}
+	if r.op == "insert" && strings.Contains(failure.Error(), "old.") {
+		return fmt.Errorf(`%w: an insert has no old row, so first test op == "insert"`, failure)
 	}
 	return failure
 }

@@ -29,7 +29,7 @@ const (
 // sessionSettings make a value's text the same in every session, and exact.
 var sessionSettings = map[string]string{
 	"client_encoding": "UTF8", "datestyle": "ISO", "timezone": "UTC", "intervalstyle": "iso_8601", "extra_float_digits": "3",
-	"bytea_output": "hex", "search_path": "pg_catalog", "statement_timeout": "0", "application_name": "rove connect",
+	"bytea_output": "hex", "search_path": "pg_catalog", "statement_timeout": "0", "jit": "off", "application_name": "rove connect",
 	"wal_sender_timeout": "10s", // after which a frozen connector's slot is free for another
 }
 
@@ -80,25 +80,20 @@ func (db *server) ask(ctx context.Context, query string, args []any, into ...any
 	return db.conn.QueryRow(ctx, query, args...).Scan(into...)
 }
 
-// publishedTables has the pg_class rows that hold the rows of the publication $1.
-const publishedTables = `WITH listed AS (
-	SELECT c.oid FROM pg_publication_tables p JOIN pg_namespace n ON n.nspname = p.schemaname
-	JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = p.tablename WHERE p.pubname = $1
-), published AS (
-	SELECT * FROM pg_class WHERE relkind = 'r' AND oid IN (SELECT oid FROM listed UNION SELECT relid FROM listed, pg_partition_tree(listed.oid))
-) `
-
 // examine names all that the server lacks.
 func (db *server) examine(ctx context.Context, publication string, log *slog.Logger) error {
 	var level, standbys string
 	var exists bool
 	var tables int
 	var nameless []string
-	if err := db.ask(ctx, publishedTables+`SELECT current_setting('server_version_num')::int, current_setting('wal_level'),
-		current_setting('synchronous_standby_names'), EXISTS (SELECT FROM pg_publication WHERE pubname = $1), (SELECT count(*) FROM listed),
-		ARRAY(SELECT c.oid::regclass::text FROM published c, pg_publication p WHERE pubname = $1 AND (pubupdate OR pubdelete) AND relreplident <> 'f' AND NOT EXISTS (
+	if err := db.ask(ctx, "SELECT current_setting('server_version_num')::int", nil, &db.version); err != nil {
+		return err
+	}
+	if err := db.ask(ctx, db.published()+`SELECT current_setting('wal_level'),
+		current_setting('synchronous_standby_names'), EXISTS (SELECT FROM publication), (SELECT count(*) FROM members),
+		ARRAY(SELECT c.oid::regclass::text FROM members c, publication WHERE relkind = 'r' AND (pubupdate OR pubdelete) AND relreplident <> 'f' AND NOT EXISTS (
 			SELECT FROM pg_index WHERE indrelid = c.oid AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)) LIMIT 10)`,
-		[]any{publication}, &db.version, &level, &standbys, &exists, &tables, &nameless); err != nil {
+		[]any{publication}, &level, &standbys, &exists, &tables, &nameless); err != nil {
 		return err
 	}
 	var lacks []error
@@ -120,13 +115,6 @@ func (db *server) examine(ctx context.Context, publication string, log *slog.Log
 		log.Warn("PostgreSQL refuses updates and deletes in published tables with no primary key: give them REPLICA IDENTITY FULL", "tables", nameless)
 	}
 	return errors.Join(lacks...)
-}
-
-// isBlank reports whether the published tables have never had a row, so that no key can be older than the slot.
-func (db *server) isBlank(ctx context.Context, publication string) (blank bool, err error) {
-	err = db.ask(ctx, publishedTables+`SELECT NOT EXISTS (SELECT FROM published WHERE pg_stat_get_tuples_inserted(oid) > 0 OR pg_relation_size(oid) > 0)`,
-		[]any{publication}, &blank)
-	return blank, err
 }
 
 // makeSlot makes one if there is none, or in place of one whose log is gone. It waits for the transactions that are under way.

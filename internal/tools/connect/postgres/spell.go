@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,8 +51,10 @@ type spell struct {
 	// These are the Offset and the Era in that, once the log is proven.
 	confirmable atomic.Int64
 	storedEra   atomic.Uint64
-	// looking keeps sightings in their order.
+	// looking keeps sightings in their order, and guards the latest census and its summary.
 	looking sync.Mutex
+	census  census
+	summary string
 
 	mu sync.Mutex
 	cursor
@@ -222,7 +226,10 @@ func (s *spell) takeSlot(ctx context.Context) (blank bool, _ error) {
 		s.begun, s.madeSlot = true, false
 		delivery.Rest(ctx, lookInterval)
 	}
-	blank, err := s.db.isBlank(ctx, s.publication)
+	s.looking.Lock()
+	tables := slices.Collect(maps.Keys(s.census.tables))
+	s.looking.Unlock()
+	blank, err := s.db.areBlank(ctx, tables)
 	if err == nil {
 		err = s.stream.start(ctx, s.slot, s.publication)
 	}

@@ -13,12 +13,15 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/text/encoding"
 )
 
 // stream is the connection for replication. One goroutine may receive while another confirms.
 type stream struct {
 	conn   *pgconn.PgConn
 	buffer *bufio.Reader
+	// encoding is that of the connection, or Nop for UTF-8.
+	encoding encoding.Encoding
 	lineage
 }
 
@@ -35,8 +38,9 @@ func (db *server) openStream(ctx context.Context) (_ *stream, err error) {
 	const bufferBytes = 256 << 10
 	s, config := new(stream), db.config.Config.Copy()
 	config.RuntimeParams["replication"] = "database"
-	if db.conn.PgConn().ParameterStatus("server_encoding") == "SQL_ASCII" { // a byte that is not UTF-8 would end the stream for good
-		config.RuntimeParams["client_encoding"] = "SQL_ASCII"
+	s.encoding = encoding.Nop
+	if name := db.conn.PgConn().ParameterStatus("server_encoding"); rawEncodings[name] != nil {
+		s.encoding, config.RuntimeParams["client_encoding"] = rawEncodings[name], name
 	}
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		s.buffer = bufio.NewReaderSize(r, bufferBytes)
@@ -81,7 +85,10 @@ func (s *stream) identify(ctx context.Context) error {
 func (s *stream) start(ctx context.Context, slot, publication string) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	names := "publication_names '" + strings.ReplaceAll(quote(publication), "'", "''") + "'"
+	names, err := s.encoding.NewEncoder().String("publication_names '" + strings.ReplaceAll(quote(publication), "'", "''") + "'")
+	if err != nil {
+		return err
+	}
 	return pglogrepl.StartReplication(ctx, s.conn, quote(slot), 0,
 		pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: []string{"proto_version '1'", names}})
 }
@@ -101,7 +108,9 @@ func (s *stream) receive() (_ pglogrepl.Message, passed int64, _ error) {
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
 			return nil, 0, errors.New("the server has ended the stream")
 		case *pgproto3.CopyData:
-			return parse(m.Data)
+			message, passed, err := parse(m.Data)
+			convert(message, s.encoding)
+			return message, passed, err
 		}
 	}
 }

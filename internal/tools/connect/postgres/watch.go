@@ -20,6 +20,8 @@ const (
 	drainInterval  = 20 * time.Millisecond
 )
 
+var errSlotGone = errors.New("the server has taken the slot from this connector")
+
 // sighting is what the server said to a question that was put at a time.
 type sighting struct {
 	at time.Time
@@ -33,25 +35,19 @@ type sighting struct {
 	reader          uint32
 	// guarded says that the slot gives only what the standbys have.
 	guarded bool
-	// published is a digest of what the publication covers.
-	published string
+	// digest and published are the digest and the summary of a census.
+	digest, published string
 }
 
 func (db *server) look(ctx context.Context, slot, publication string) (s sighting, err error) {
-	schemas := ""
-	if db.version >= schemasVersion {
-		schemas = ", ARRAY(SELECT oid FROM pg_publication_namespace WHERE pnpubid = p.oid ORDER BY 1)"
-	}
+	_, digest := db.settingsAndDigest()
 	var clock time.Time
 	s.at = time.Now()
-	err = db.ask(ctx, `SELECT clock_timestamp(), (pg_current_wal_flush_lsn() - '0/0')::int8, (pg_current_wal_insert_lsn() - '0/0')::int8,
+	err = db.ask(ctx, db.published()+`SELECT clock_timestamp(), (pg_current_wal_flush_lsn() - '0/0')::int8, (pg_current_wal_insert_lsn() - '0/0')::int8,
 		3 * current_setting('wal_writer_delay')::interval, coalesce(restart_lsn - '0/0', 0)::int8, coalesce(confirmed_flush_lsn - '0/0', 0)::int8, coalesce(active_pid, 0),
 		coalesce((to_jsonb(s) ->> 'failover')::bool AND current_setting('synchronized_standby_slots', true) <> '', false),
-		coalesce((SELECT left(encode(sha256(textsend(concat_ws(' ', p.oid, p.xmin,
-			ARRAY(SELECT oid || ' ' || prrelid::regclass FROM pg_publication_rel WHERE prpubid = p.oid ORDER BY oid)`+schemas+`))), 'hex'), 16)
-			FROM pg_publication p WHERE pubname = $2), '')
-		FROM (SELECT) one LEFT JOIN pg_replication_slots s ON slot_name = $1`,
-		[]any{slot, publication}, &clock, &s.end, &s.inserted, &s.flushWithin, &s.held, &s.confirmed, &s.reader, &s.guarded, &s.published)
+		`+digest+` FROM (SELECT) one LEFT JOIN pg_replication_slots s ON slot_name = $2`,
+		[]any{publication, slot}, &clock, &s.end, &s.inserted, &s.flushWithin, &s.held, &s.confirmed, &s.reader, &s.guarded, &s.digest)
 	s.took = time.Since(s.at)
 	s.skew = s.at.Add(s.took / 2).Sub(clock)
 	return s, err
@@ -62,9 +58,20 @@ func (s *spell) look(ctx context.Context) (sighting, error) {
 	s.looking.Lock()
 	defer s.looking.Unlock()
 	now, err := s.db.look(ctx, s.slot, s.publication)
+	latest, whole := s.census, true
+	if err == nil && now.digest != latest.digest {
+		if latest, whole, err = s.recount(ctx); err == nil {
+			now, err = s.db.look(ctx, s.slot, s.publication) // whose log ends past all that the census shows
+		}
+	}
 	if err != nil {
 		return now, err
 	}
+	before := s.summary
+	if latest.digest != s.census.digest {
+		s.census, s.summary = latest, latest.summary()
+	}
+	now.published = s.summary
 	s.heldBytes.Set(float64(now.end - min(cmp.Or(now.held, now.end), now.end)))
 	s.lagBytes.Set(float64(now.end - min(cmp.Or(now.confirmed, now.end), now.end)))
 	s.mu.Lock()
@@ -73,16 +80,28 @@ func (s *spell) look(ctx context.Context) (sighting, error) {
 	s.skew = slices.MinFunc(s.seen, func(a, b sighting) int { return cmp.Compare(a.took, b.took) }).skew
 	if !s.holding {
 		return now, nil
-	} else if now.reader != s.stream.conn.PID() {
-		return now, errors.New("the server has taken the slot from this connector")
 	}
-	if now.published != s.Published { // at some time before the log's present end
-		s.Published = now.published
-		s.noteBreak(now.inserted, "the publication or the name of one of its tables has changed")
+	if !whole || s.Published != before { // at some time before the log's present end
+		s.noteBreak(now.inserted, "the publication has changed, or a table with rows was renamed, or has entered or left it")
+	}
+	if s.Published = now.published; now.reader != s.stream.conn.PID() {
+		return now, errSlotGone
 	}
 	s.Open = !now.guarded
 	s.Heal(now.inserted, now.at, s.doubtFor)
 	return now, nil
+}
+
+// recount takes a census, and reports whether the log has all rows of its tables since the last one.
+func (s *spell) recount(ctx context.Context) (_ census, whole bool, _ error) {
+	latest, err := s.db.takeCensus(ctx, s.publication)
+	if suspects := latest.suspects(s.census); err != nil || latest.settings != s.census.settings {
+		return latest, false, err
+	} else if len(suspects) > 0 {
+		whole, err = s.db.areBlank(ctx, suspects)
+		return latest, whole, err
+	}
+	return latest, true, nil
 }
 
 // lookAfter waits for a sighting from after a time.
@@ -114,7 +133,7 @@ func (source *Source) Drain(ctx context.Context) error {
 	for err == nil && now.end < first.inserted && now.at.Sub(first.at) < first.flushWithin+first.took {
 		now, err = s.lookAfter(ctx, now.at)
 	}
-	for err == nil && !s.hasPassed(ctx, now.end) {
+	for err == nil && !s.hasPassed(ctx, now) {
 		if !delivery.Rest(ctx, drainInterval) {
 			err = ctx.Err()
 		}
@@ -122,16 +141,16 @@ func (source *Source) Drain(ctx context.Context) error {
 	return err
 }
 
-func (s *spell) hasPassed(ctx context.Context, end int64) bool {
+func (s *spell) hasPassed(ctx context.Context, now sighting) bool {
 	s.mu.Lock()
-	holding, passed := s.holding, s.proven && s.Offset >= end && s.Era == s.storedEra.Load() // no doubt may settle before the nodes know of a break
+	holding, passed := s.holding, s.proven && s.Offset >= now.end && s.Era == s.storedEra.Load() // no doubt may settle before the nodes know of a break
 	s.mu.Unlock()
 	if holding {
 		return passed
 	}
 	known, _ := s.out.Cursors(ctx, schema.CursorsCall{Topic: s.slot, Local: true}) // a failure gives none
 	c := parseCursor(cluster.FindCursor(known.Cursors, cluster.Cursor{Connector: s.Name()}).Text)
-	passed = c != nil && c.Database == s.stream.database && c.Timeline == s.stream.timeline && c.Offset >= end
+	passed = c != nil && c.Database == s.stream.database && c.Timeline == s.stream.timeline && c.Offset >= now.end && c.Published == now.published
 	if !passed {
 		delivery.Rest(ctx, lookInterval)
 	}

@@ -1,0 +1,107 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// The log says nothing when a table enters or leaves a publication, or changes its name. The catalog's rows do, since each change gives one a new xmin.
+//
+// The invariant is that each table which has had a row was covered under one name since its creation, or since the last break.
+// The queries read only the catalog, so no lock on a table holds them up. See journal/bugs/tables-came-and-went-unseen.md.
+
+// census is what a publication covered at one time.
+type census struct {
+	// digest differs after any change, and settings after one to the publication itself.
+	digest, settings string
+	tables           map[uint32]member
+}
+
+type member struct {
+	// Named is the transaction that gave it its name, schema and owner, and Attached the one that made it a partition, or 0.
+	Named, Attached uint32
+	// Native says that its creation did both, and Rewritten that it has another file since, as after a time of being unlogged.
+	Native, Rewritten bool
+}
+
+// withPartitions defines tree, which has the pg_class rows of the tables that a query gives, and of their partitions.
+func withPartitions(roots string) string {
+	return `ids (id) AS (` + roots + ` UNION SELECT inhrelid FROM ids JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid AND relispartition),
+		tree AS (SELECT c.* FROM ids JOIN pg_class c ON c.oid = id) `
+}
+
+// published defines publication, which is the one named $1, and tree and members, which have its tables.
+func (db *server) published() string {
+	schemas := "'{}'::oid[]"
+	if db.version >= schemasVersion {
+		schemas = "ARRAY(SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = p.oid)"
+	}
+	const firstUserOID = "16384"
+	return `WITH RECURSIVE publication AS (SELECT p.*, p.xmin AS altered, ` + schemas + ` AS schemas FROM pg_publication p WHERE pubname = $1), ` +
+		withPartitions(`SELECT prrelid FROM pg_publication_rel JOIN publication p ON prpubid = p.oid
+			UNION SELECT c.oid FROM pg_class c, publication WHERE (SELECT puballtables OR schemas <> '{}' FROM publication)
+			AND c.oid >= `+firstUserOID+` AND relkind IN ('r', 'p') AND relpersistence = 'p' AND (puballtables OR relnamespace = ANY (schemas))`) + `,
+		members AS (SELECT tree.*, (SELECT xmin FROM pg_type WHERE oid = reltype)::text::int8 AS named,
+			coalesce((SELECT xmin FROM pg_inherits WHERE inhrelid = tree.oid AND relispartition)::text::int8, 0) AS attached FROM tree WHERE relpersistence = 'p') `
+}
+
+// settingsAndDigest selects those of a census.
+func (db *server) settingsAndDigest() (settings, digest string) {
+	schemas := ""
+	if db.version >= schemasVersion {
+		schemas = ", ARRAY(SELECT oid FROM pg_publication_namespace WHERE pnpubid = p.oid ORDER BY 1)"
+	}
+	settings = `coalesce((SELECT concat_ws(' ', p.oid, altered, ARRAY(SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid ORDER BY 1)` + schemas + `) FROM publication p), '')`
+	return settings, `concat_ws(' ', hashtextextended(` + settings + `, 0), (SELECT sum(hashtextextended(concat_ws(' ', oid, named, attached), 0)) FROM members))`
+}
+
+// takeCensus tells a table's creation by the row in pg_depend that ties its type to it, which never changes.
+// A new name replaces that type's row, and ATTACH PARTITION replaces those of all columns.
+func (db *server) takeCensus(ctx context.Context, publication string) (c census, err error) {
+	settings, digest := db.settingsAndDigest()
+	err = db.ask(ctx, db.published()+`SELECT `+settings+`, `+digest+`, (SELECT coalesce(json_object_agg(m.oid, json_build_object(
+		'Named', named, 'Attached', attached, 'Rewritten', relfilenode NOT IN (0, m.oid), 'Native', EXISTS (
+			SELECT FROM pg_depend d, pg_type t WHERE classid = 'pg_type'::regclass AND objid = reltype AND deptype = 'i' AND t.oid = reltype AND t.xmin = d.xmin AND t.cmin = d.cmin
+			AND (attached = 0 OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = m.oid AND attnum > 0 AND a.xmin = d.xmin AND a.cmin = d.cmin))))), '{}') FROM members m)`,
+		[]any{publication}, &c.settings, &c.digest, &c.tables)
+	return c, err
+}
+
+// summary is what a cursor keeps, so that native tables may come and go while no connector runs.
+func (c census) summary() string {
+	sum := xxhash.New()
+	_, _ = sum.WriteString(c.settings) // which can't fail
+	for _, oid := range slices.Sorted(maps.Keys(c.tables)) {
+		if t := c.tables[oid]; !t.Native {
+			fmt.Fprintln(sum, oid, t.Named, t.Attached)
+		}
+	}
+	return fmt.Sprintf("%016x", sum.Sum64())
+}
+
+// suspects lists the tables that may have had rows which the log lacks, or gave under another name. A detached partition takes its later rows with it.
+func (c census) suspects(earlier census) (oids []uint32) {
+	for oid, t := range c.tables {
+		was, known := earlier.tables[oid]
+		if !known && (!t.Native || t.Rewritten) || known && (t.Named != was.Named || t.Attached != was.Attached && t.Attached != 0) {
+			oids = append(oids, oid)
+		}
+	}
+	for oid, was := range earlier.tables {
+		if _, stays := c.tables[oid]; !stays && was.Attached == 0 {
+			oids = append(oids, oid)
+		}
+	}
+	return oids
+}
+
+// areBlank reports whether some tables have never had a row, or are dropped. Only a table that seems blank is locked.
+func (db *server) areBlank(ctx context.Context, oids []uint32) (blank bool, err error) {
+	err = db.ask(ctx, `WITH RECURSIVE `+withPartitions("SELECT unnest($1::oid[])")+`SELECT NOT EXISTS (SELECT FROM tree WHERE pg_stat_get_tuples_inserted(oid) > 0 OR relpages > 0)
+		AND NOT EXISTS (SELECT FROM tree WHERE pg_relation_size(oid) > 0)`, []any{oids}, &blank)
+	return blank, err
+}
