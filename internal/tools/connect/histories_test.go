@@ -208,3 +208,18 @@ func TestNoDoubtSettlesTowardsARecordThatABreakMayHaveLost(t *testing.T) {
 		})
 	}
 }
+
+func TestNoDoubtSettlesTowardsAPartitionThatLostAllItsUnreadRecords(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, "{entity: parcel, settle: 1s, rules: [{name: r, when: shipped, require: first}]}"), connecttest.StartKafka(t, 1)
+	mapping := stepsOf(kafka, "order: log")
+	c := connecttest.Start(t, mapping, cluster.URLs()...)
+	produce(t, kafka.Client(), step("read", 1))
+	kafka.AwaitCommitted()
+	c.Stop()
+	produce(t, kafka.Client(), step("lost", 1))
+	check(t, kafka.DeleteRecords(connecttest.Topic, 0, 2))
+	connecttest.Start(t, mapping, cluster.URLs()...)
+	service(t, cluster).Emit(t.Context(), "parcel", "lost", "shipped")
+	wantOutcomes(t, cluster, map[string]string{"lost": "inconclusive"})
+}

@@ -61,6 +61,28 @@ func (r *reader) check(ctx context.Context, fetches kgo.Fetches, partitions map[
 	return checks.Wait()
 }
 
+// passDeleted finds the break in each partition that has lost all its unread records, which no fetch shows until it gets another.
+func (r *reader) passDeleted(ctx context.Context, partitions map[int32]*partition) error {
+	var unread []int32
+	for number, p := range partitions {
+		// A partition with no leader has no new sightings.
+		if seen := r.ends.of(number); len(seen) > 0 && seen[len(seen)-1].end > p.front() && time.Since(seen[len(seen)-1].at) < 2*endInterval {
+			unread = append(unread, number)
+		}
+	}
+	if len(unread) == 0 {
+		return nil
+	}
+	starts, failure := fetchOffsets(ctx, r.lookups, r.topic, earliest, unread...)
+	for number, start := range starts {
+		p := partitions[number]
+		if err := r.send(ctx, stretch{from: p.front(), logStart: start, to: start}, p); err != nil {
+			return err
+		}
+	}
+	return r.weigh(failure)
+}
+
 func (p *partition) check(ctx context.Context) error {
 	stands, err := p.stands(ctx)
 	if err == nil && !stands {

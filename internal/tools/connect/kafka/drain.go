@@ -24,10 +24,6 @@ func (s *Source) Drain(ctx context.Context) error {
 		return errors.New("the source is not reading")
 	}
 	ends, err := fetchOffsets(ctx, m.lookups, s.topic, latest, m.shape.numbers()...)
-	if err != nil {
-		return err
-	}
-	starts, err := fetchOffsets(ctx, m.lookups, s.topic, earliest, m.shape.numbers()...)
 	for err == nil {
 		var known schema.Cursors
 		known, err = m.out.Cursors(ctx, schema.CursorsCall{Topic: s.topic, Local: true})
@@ -35,7 +31,7 @@ func (s *Source) Drain(ctx context.Context) error {
 		judged := slices.DeleteFunc(s.mapping.Entities(), func(entity string) bool { return !slices.Contains(known.Entities, entity) })
 		maps.DeleteFunc(ends, func(number int32, end int64) bool {
 			c := own[number]
-			return starts[number] >= end || c != nil && c.Topic == m.shape.Topic && c.Passed(end, judged)
+			return end == 0 || c != nil && c.Topic == m.shape.Topic && c.Passed(end, judged)
 		})
 		if len(ends) == 0 {
 			return nil
