@@ -30,12 +30,13 @@ func (m *Mapping) ReadStarts(field rules.Field) map[string][]string {
 	}
 	for _, start := range field.Texts(hint) {
 		having := slices.DeleteFunc(slices.Clone(kinds), func(u rulebook.Unnamed) bool { return u.Type != start && u.Type != rulebook.AnyType })
-		if slices.ContainsFunc(having, func(u rulebook.Unnamed) bool { return u.Entity != having[0].Entity }) {
-			m.unclearStarts = append(m.unclearStarts, start)
-		} else if len(having) > 0 {
-			starts[having[0].Entity] = append(starts[having[0].Entity], start)
-		} else {
+		switch {
+		case len(having) == 0:
 			m.unknownStarts = append(m.unknownStarts, start)
+		case slices.ContainsFunc(having, func(u rulebook.Unnamed) bool { return u.Entity != having[0].Entity }):
+			m.unclearStarts = append(m.unclearStarts, start)
+		default:
+			starts[having[0].Entity] = append(starts[having[0].Entity], start)
 		}
 	}
 	return starts
