@@ -51,7 +51,9 @@ type Node struct {
 	DownAfter NodeID `proto:"40"`
 	// GoneAt is the cluster time since which the node has been Down, or Left. It is 0 for one that works.
 	GoneAt time.Duration `proto:"41"`
-	Room   Room          `proto:"50"`
+	// DetouredAt is the cluster time since which the leader reaches it only through a third, if that has made a zone fail. It is set from format 6 on.
+	DetouredAt time.Duration `proto:"161"`
+	Room       Room          `proto:"50"`
 	// Cramped means that its disk is short of room, and too small for an equal share. It gets only the seats that no other node can take.
 	Cramped bool `proto:"51"`
 	// Outgrown means that its Usage has said so, and that the disk has been Packed ever since.

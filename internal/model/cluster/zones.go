@@ -88,7 +88,7 @@ func (e Exposure) Has(s *Shard) bool {
 	return len(keepers) < minZones || len(holders) < 2
 }
 
-// A zone is failing while more than leastFailing of its nodes, and than one in failingShare, have failed within failingFor.
+// A zone is failing while more than leastFailing of its nodes, and than one in failingShare, have failed or needed a detour within failingFor.
 const leastFailing, failingShare, failingFor = 2, 32, 10 * time.Second
 
 // FailingZone names the zone that has most of such failures, or is "". Its other nodes are likely to follow, and can reach ever fewer meanwhile.
@@ -96,7 +96,7 @@ func (v *View) FailingZone(now time.Duration) (zone string) {
 	sizes, failed, all := map[string]int{}, map[string]int{}, 0
 	for i := range v.Nodes {
 		n := &v.Nodes[i]
-		if sizes[n.Zone]++; n.State == Down && !n.Restarting && now-n.GoneAt < failingFor {
+		if sizes[n.Zone]++; n.State == Down && !n.Restarting && now-n.GoneAt < failingFor || n.DetouredAt != 0 && now-n.DetouredAt < failingFor {
 			all++
 			if failed[n.Zone]++; failed[n.Zone] > failed[zone] {
 				zone = n.Zone

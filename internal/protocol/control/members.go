@@ -139,9 +139,10 @@ func (l *leader) canCopyMore(v *cluster.View, leaving cluster.NodeID) bool {
 
 // heir returns a voter that could lead in this node's place, and a prompt holder if it can. Its ID is 0 if there is none.
 func (l *leader) heir() (heir state.Voter) {
+	own, failing := l.state.Node(l.appointment().Node), l.inFailingZone()
 	for _, v := range l.state.Voters {
 		n := l.state.Node(v.Node)
-		able := v.ID != l.group.ID() && l.peer(n).wants(l.now, false) == cluster.Up && !n.Restarting && l.quiet(v) < roster.Lately
+		able := v.ID != l.group.ID() && l.peer(n).wants(l.now, false) == cluster.Up && !n.Restarting && l.quiet(v) < roster.Lately && (!failing || n.Zone != own.Zone)
 		if best := l.state.Node(heir.Node); able && (heir.ID == 0 || !best.Prompt() || n.Prompt() && (!best.Holds && n.Holds || !best.Lasts() && n.Lasts())) {
 			heir = v
 		}
@@ -149,14 +150,14 @@ func (l *leader) heir() (heir state.Voter) {
 	return heir
 }
 
-// handOver passes leadership on when this node is leaving, restarting or slow, or has no shards and should lose its vote.
+// handOver passes leadership on when this node is leaving, restarting, slow or being cut off, or has no shards and should lose its vote.
 func (l *leader) handOver() {
 	self, heir := l.state.Node(l.appointment().Node), l.heir()
 	if heir.ID == 0 {
 		return
 	}
 	outranked := l.roster().Yields(self, l.state.Node(heir.Node))
-	if l.leaving || self.Restarting || (self.Slow != cluster.NotSlow || outranked) && l.state.Node(heir.Node).Prompt() {
+	if l.leaving || self.Restarting || l.inFailingZone() || (self.Slow != cluster.NotSlow || outranked) && l.state.Node(heir.Node).Prompt() {
 		l.handsOver = true
 		l.group.Transfer(heir.ID)
 	}

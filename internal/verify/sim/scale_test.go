@@ -54,25 +54,27 @@ func TestALostZoneSwampsNeitherTheLeaderNorTheShards(t *testing.T) {
 	}
 }
 
-// In about one seed of three, no node of the zone is called down for over two seconds.
 func TestACutThatSpreadsOverAZoneDelaysNoVerdictByASecond(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{*firstSeed, *firstSeed + 4, *firstSeed + 6} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for _, c := range []struct {
+		seed       uint64
+		withLeader bool
+	}{{0, false}, {4, false}, {6, false}, {6, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			spreadCut(t, seed)
+			spreadCut(t, *firstSeed+c.seed, c.withLeader)
 		})
 	}
 }
 
 // Most nodes of the zone stay up by detours for seconds, while ever fewer hosts reach them.
-func spreadCut(t *testing.T, seed uint64) {
+func spreadCut(t *testing.T, seed uint64, withLeader bool) {
 	t.Helper()
 	const nodes = 120
 	f, err := Trial{
 		Seed: seed, Nodes: nodes, Holders: nodes, Shards: 256, Rate: 3000, Life: 800 * ms, For: 9 * time.Second, Deferrable: 1, RoundTrip: ms,
 		Costs:    Costs{Frame: 30 * time.Microsecond, KiB: 2 * time.Microsecond, View: 2 * ms},
-		ZoneLoss: ZoneLoss{Over: 5 * time.Second, BothEnds: true, For: time.Hour},
+		ZoneLoss: ZoneLoss{Over: 5 * time.Second, BothEnds: true, WithLeader: withLeader, For: time.Hour},
 	}.Run()
 	if err != nil {
 		t.Fatal(err)
