@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -23,6 +24,27 @@ type Coverage struct {
 	gaps []cluster.Span // in order, and apart
 	// through is the time after which any event may be missing.
 	through time.Duration
+	breaks  []logBreak
+}
+
+type logBreak struct {
+	cluster.Span
+	connector rulebook.Connector
+	proofs    []string
+}
+
+// AddBreak says that between two times, doubt towards a connector settles only on keys with one of some proofs. See cluster.View.Proofs.
+func (c *Coverage) AddBreak(connector rulebook.Connector, from, to time.Time, proofs []string) {
+	c.breaks = append(c.breaks, logBreak{cluster.Span{From: clockOf(from), To: clockOf(to)}, connector, proofs})
+}
+
+func (c *Coverage) proofsAt(entity string, at time.Duration) (all [][]string) {
+	for i := range c.breaks {
+		if b := &c.breaks[i]; b.From < at && at <= b.To && b.connector.MayLog(entity) {
+			all = append(all, b.proofs)
+		}
+	}
+	return all
 }
 
 // NewCoverage returns one with no gap.

@@ -244,7 +244,7 @@ func (h *History) expire(until, heard time.Duration) {
 			if due == 0 || due > until || due == last {
 				break
 			}
-			hearing := cluster.Heard{Through: heard - 1}
+			hearing := cluster.Heard{Through: heard - 1, Proofs: h.exposure.proofsAt(j.rules.Name, due)}
 			if h.exposure.hasGap(h.exposure.born, due) || due <= h.unsettledUntil && h.settlesAsCluster(j.rules) {
 				hearing.Lost = []cluster.Span{{To: monitor.Forever}}
 			}

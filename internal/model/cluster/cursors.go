@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"rove.example/rove/internal/model/rulebook"
 )
 
 // MaxCursorBytes bounds all cursors together.
@@ -98,19 +100,28 @@ func (v *View) StoreCursors(wanted []Cursor) {
 // a Gate, or another partition of a log that keeps each key in one.
 func (v *View) Proofs(entity string) (all [][]string) {
 	for _, c := range v.Connectors {
-		ofConnector := func(cursor Cursor) bool { return cursor.Connector == c.Name }
-		if len(c.Unnamed) == 0 || !c.MayLog(entity) || !slices.ContainsFunc(v.Cursors, func(cursor Cursor) bool { return cursor.Gate != "" && ofConnector(cursor) }) {
+		if !c.MayLog(entity) {
 			continue
 		}
-		var proofs []string
-		for _, cursor := range v.Cursors {
-			if c.Ordered && ofConnector(cursor) {
-				proofs = append(proofs, cmp.Or(cursor.Gate, fmt.Sprintf("%s%d#", c.Log, cursor.Partition)))
-			}
+		if proofs, broken := v.ProofsOf(c); broken {
+			all = append(all, proofs)
 		}
-		all = append(all, proofs)
 	}
 	return all
+}
+
+// ProofsOf returns a connector's list, and whether its log may have lost events.
+func (v *View) ProofsOf(c rulebook.Connector) (proofs []string, broken bool) {
+	ofConnector := func(cursor Cursor) bool { return cursor.Connector == c.Name }
+	if len(c.Unnamed) == 0 || !slices.ContainsFunc(v.Cursors, func(cursor Cursor) bool { return cursor.Gate != "" && ofConnector(cursor) }) {
+		return nil, false
+	}
+	for _, cursor := range v.Cursors {
+		if c.Ordered && ofConnector(cursor) {
+			proofs = append(proofs, cmp.Or(cursor.Gate, fmt.Sprintf("%s%d#", c.Log, cursor.Partition)))
+		}
+	}
+	return proofs, true
 }
 
 // FindCursor returns what a sorted list has for another cursor's connector and partition, or the zero value.

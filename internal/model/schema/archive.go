@@ -29,6 +29,17 @@ type Roster struct {
 	// LastNode is the highest id that has been given. They count from 1.
 	LastNode cluster.NodeID `json:"last_node"`
 	Nodes    []RosterNode   `json:"nodes"`
+	// Logs is by the names of the connectors that have cursors.
+	Logs map[string]RosterLog `json:"logs,omitempty"`
+}
+
+// RosterLog is what a connector's cursors say.
+type RosterLog struct {
+	// Version rises with each that is stored.
+	Version uint64 `json:"version,string"`
+	// Broken and Proofs are those of cluster.View.ProofsOf.
+	Broken bool     `json:"broken,omitempty"`
+	Proofs []string `json:"proofs,omitempty"`
 }
 
 // RosterNode has some of the fields of a cluster.Node.

@@ -66,6 +66,18 @@ func (s *Server) getArchiveNodes(*http.Request) (any, error) {
 		n := &view.Nodes[i]
 		roster.Nodes = append(roster.Nodes, schema.RosterNode{ID: n.ID, Name: n.Name, Working: n.Working(), Incarnation: n.Incarnation, Displaced: n.Displaced})
 	}
+	roster.Logs = map[string]schema.RosterLog{}
+	for _, c := range view.Connectors {
+		var log schema.RosterLog
+		for _, cursor := range view.Cursors {
+			if cursor.Connector == c.Name {
+				log.Version += cursor.Version
+			}
+		}
+		if log.Proofs, log.Broken = view.ProofsOf(c); log.Version > 0 {
+			roster.Logs[c.Name] = log
+		}
+	}
 	return roster, nil
 }
 

@@ -56,6 +56,7 @@ type resume struct {
 	RosterAt   time.Time                `json:"roster_at,omitzero"`
 	LastNode   cluster.NodeID           `json:"last_node"`
 	Nodes      map[cluster.NodeID]*node `json:"nodes"`
+	Logs       map[string]watchedLog    `json:"logs,omitempty"`
 	Held       []half                   `json:"held,omitempty"`
 	Verdicts   string                   `json:"verdicts"`
 	VerdictsAt time.Time                `json:"verdicts_at,omitzero"`

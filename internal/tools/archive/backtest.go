@@ -163,6 +163,7 @@ func (b *Backtest) weighGaps(jobs []job) {
 				b.Gaps = append(b.Gaps, g)
 			}
 		}
+		b.archive.addBreaks(p, coverage)
 		b.coverage = append(b.coverage, coverage)
 	}
 	slices.SortFunc(b.Gaps, func(g, h Gap) int { return cmp.Or(g.From.Compare(h.From), strings.Compare(g.String(), h.String())) })

@@ -15,6 +15,7 @@ import (
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -234,5 +235,43 @@ func TestANodesClockIsCorrectedByWhatItIsProvenOff(t *testing.T) {
 		if got := decodePage(&schema.TracePage{UnixNano: dawn.Add(off).UnixNano()}, "n1", dawn, dawn.Add(2*time.Second)).skew; got != want {
 			t.Errorf("%v off: %v", off, got)
 		}
+	}
+}
+
+// The connector reads for ten minutes, is down for ten, and finds its break just after its return. The cluster has no such rule, so no verdict tells of that.
+func TestNoDoubtSettlesInABacktestAcrossAConnectorsBreak(t *testing.T) {
+	const rules, name, gate = "{entity: order, settle: 1s, rules: [{name: r, when: captured, require: paid}]}", "postgres:erp", "erp.0/0#~break"
+	dir := t.TempDir()
+	r := newRecording(t, dir, cluster.Part{})
+	roster, log := schema.Roster{Family: r.Family, Cluster: r.Family, Timeouts: r.Timeouts}, schema.RosterLog{}
+	const back = 1200
+	for second := range 1800 {
+		if second < 600 || second >= back {
+			log.Version++
+		}
+		if second == back+2 {
+			log.Broken, log.Proofs = true, []string{gate}
+		}
+		roster.Logs = map[string]schema.RosterLog{name: log}
+		must(t, r.takeRoster(&roster, dawn.Add(time.Duration(second)*time.Second)))
+	}
+	r.add(dawn.Add(24*time.Minute), event.Event{Entity: "order", Key: "whole", Type: event.JoinType, ID: event.ID{Source: gate, Seq: 1}})
+	for key, minute := range map[string]time.Duration{"before": 5, "meanwhile": 11, "after": 25, "whole": 25} {
+		r.add(dawn.Add(minute*time.Minute), event.Event{Entity: "order", Key: key, Type: "captured", ID: event.ID{Source: "bank", Seq: 1}})
+	}
+	connector := rulebook.Connector{Name: name, Log: "erp.0/", Ordered: true, Unnamed: []rulebook.Unnamed{{Entity: "order", Type: "paid"}}}
+	r.Through = r.Resume.RosterAt
+	must(t, r.write(inForce, lineOf(schema.RulesInForce{Sets: map[string]string{"default": rules}, Connectors: []rulebook.Connector{connector}})))
+	must(t, r.commit(r.Through))
+	files, err := Open(dir)
+	must(t, err)
+	verdicts, err := backtest(t, files, &Backtest{})
+	must(t, err)
+	got := map[string]string{}
+	for _, v := range verdicts {
+		got[v.Key] = v.ReasonCode()
+	}
+	if fmt.Sprint(got) != "map[after:unsure before:no_match meanwhile:unsure whole:no_match]" {
+		t.Error(got)
 	}
 }

@@ -51,6 +51,7 @@ type hour struct {
 	// Through is how far it and the earlier hours account for all events.
 	Through  time.Time          `json:"through,omitzero"`
 	Gaps     []Gap              `json:"gaps"`
+	Breaks   []logBreak         `json:"breaks,omitempty"`
 	Files    map[stream]*extent `json:"files"`
 	Timeouts cluster.Timeouts   `json:"timeouts"`
 	// Marks counts the verdicts that a backtest needs.

@@ -66,6 +66,7 @@ func (a *archiver) takeRoster(r *schema.Roster, at time.Time) error {
 			}
 		}
 	}
+	a.takeLogs(r, at)
 	a.Timeouts, s.Cluster, s.LastNode, s.RosterAt = r.Timeouts, r.Cluster, r.LastNode, at
 	return nil
 }
