@@ -39,19 +39,17 @@ They differed once, in four tests: the planner paid evicted instances' verdicts 
 
 Instructions for each operation, counted by Valgrind with the collector off:
 
-| benchmark | before | split | with the two changes below |
+| benchmark | before | split | in the end |
 |---|---|---|---|
-| `Hop`: load a parcel, fold an event, take the state | 7,912 | 8,198 | 7,865 |
+| `Hop`: load a parcel, fold an event, take the state | 7,912 | 8,198 | 7,798 |
 | `LoadLarge` | 6.73 million | not counted | 6.63 million |
-| `EndlessKey`, seven sources | 32,382 | not counted | 33,356 |
-| `EndlessKey`, ever new sources | 47,573 | not counted | 48,449 |
-| `Total`, a line | 141.6 million | not counted | 144.2 million |
-| `Total`, a web | 263.4 million | not counted | 271.3 million |
-
-Those counts are from before `instance` and `wording` moved, after which `Hop` took 7,817 and `EndlessKey` with seven sources 33,580.
+| `EndlessKey`, seven sources | 32,382 | not counted | 33,138 |
+| `EndlessKey`, ever new sources | 47,573 | not counted | 48,145 |
+| `Total`, a line | 141.6 million | not counted | 143.4 million |
+| `Total`, a web | 263.4 million | not counted | 269.7 million |
 
 The split alone cost a hop 4%, mostly for calls through `Facts` and for the second array. Reading a digest in one step won that back, and is a gain that the old code could have had too.
-A first `order.Added` returned its row by value, and made the web's total 25% slower. It now fills the caller's row, and a column that is ready is found without a call. **Long keys and totals are still 2 to 4% slower.**
+A first `order.Added` returned its row by value, and made the web's total 25% slower. It now fills the caller's row, and a column that is ready is found without a call. A cut also allocates less. **Long keys and totals are still 1 to 2% slower.**
 
 The engine grew by about 1,370 lines, and the protocol by 400: interfaces, accessors, imports and the comments of exported names. The review had guessed 0.
 

@@ -64,7 +64,11 @@ func (c *cutter) findFutures() {
 	c.borderWords = bitset.BlocksFor(border)
 	c.width = c.borderWords + bitset.BlocksFor(c.facts)
 	c.futures, c.forest = make([]future, c.Old), bitset.NewForest(max(border, c.facts))
-	children := make([][]int32, c.Old)
+	// Most steps have one child, so each has room for that.
+	children, first := make([][]int32, c.Old), make([]int32, c.Old)
+	for i := range children {
+		children[i] = first[i : i : i+1]
+	}
 	var borders, facts []bitset.Tree
 	var members []int
 	for i := c.Old - 1; i > 0 && !c.work.Stopped(); i-- {

@@ -21,7 +21,10 @@ func (x factsOf) Truth(term *rules.Term, f int, l search.Layer) rules.Truth {
 	if role == nil {
 		return rules.False
 	}
-	truth := m.markOf(f, role.Index).Truth(l)
+	truth := rules.True
+	if fact := &m.history.facts[f]; fact.marks != 0 {
+		truth = m.markOf(f, role.Index).Truth(l)
+	}
 	if truth == rules.True && term.NeedsSure && m.predatesConnector(role, f) {
 		return rules.Unknown
 	}

@@ -94,7 +94,9 @@ func (s *Search) Possible(term *rules.Term) *order.Selection { return s.Matching
 
 // update gives a selection the new facts whose truth for a term is at least so true.
 func (s *Search) update(among *selection, term *rules.Term, l Layer, least rules.Truth) {
-	among.renew(s.epoch)
+	if among.renew(s.epoch); among.Seen() == s.g.Facts() {
+		return
+	}
 	s.Visit(s.g.Facts() - among.Seen())
 	for f := among.Seen(); f < s.g.Facts(); f++ {
 		truth := s.facts.Truth(term, f, l)
