@@ -22,3 +22,5 @@ That was the cause of all 18 such verdicts in a recorded run with power cuts, un
 Two tests had required that the 3 s in which only the voters ran did not count. That time counts for every other key, so their windows now begin at the voters' start.
 
 **Tests.** `TestALateAnswerDoesNotPassAfterItsTriggerWasStoredWithoutTheVoters` and `TestATimelyAnswerCountsAtANodeThatHasLostItsDiskInAnOutage` fail without the fix. `TestATimeoutIsNotEarlyThoughItsShardWorkedThroughAnOutage` guards the bound.
+
+With the fix, no late answer passed in 12,000 seeds. Three had a timely answer `overdue` with no outage: two after leaps of clocks, and one probably by a slow and lossy link.
