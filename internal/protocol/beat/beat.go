@@ -129,9 +129,11 @@ func (b *Beat) Tick(now time.Duration, p Place) {
 // on its way is often late. Through gateways it has more legs too, but their bundles then do most of the beat's batching.
 func (b *Beat) periodAt(p Place) time.Duration {
 	period := b.longest
-	if p.Stride > 0 {
+	switch {
+	case b.distant: // no event waits for it
+	case p.Stride > 0:
 		period = (max(period/4, limits.ShortestBeat) + p.Stride - 1).Truncate(p.Stride)
-	} else if p.Large && b.leg > legWork {
+	case p.Large && b.leg > legWork:
 		period = max(period/2, limits.ShortestBeat)
 	}
 	return min(period, b.longest)

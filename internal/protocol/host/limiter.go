@@ -157,7 +157,7 @@ func (l *limiter) answered(shard int, sentAt, now time.Duration, waiting int) {
 		if until := sentAt - 2*took; until > l.overtakenUntil {
 			l.overtakenUntil, l.overtakenAge = until, 3*took+min(overtakenTimes*took, overtakenAfter)
 		}
-		if took <= l.target/4 {
+		if took <= l.target/4 || l.leastLate > longTarget && took <= l.leastLate/2 { // among distant nodes, that is no more than the way takes
 			l.size = min(l.size+promptGrowth, l.used+waiting+l.idle+l.proven, l.ceiling)
 		}
 	}

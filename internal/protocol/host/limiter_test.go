@@ -296,3 +296,16 @@ func TestYieldingToBystandersHoldsNothingBackFromIdleHolders(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitGrowsFastAmongDistantNodesWhileNothingQueues(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	h := newPacedHost()
+	h.env.RoundTrip = roundTrip
+	h.submit(50 * firstLimit)
+	for range 2 {
+		h.answerAfter(2*roundTrip, h.inFlight())
+	}
+	if n := len(h.inFlight()); n < 10*firstLimit {
+		t.Errorf("%d commits are in flight", n)
+	}
+}
