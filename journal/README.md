@@ -260,6 +260,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [resting](resting.md) | Why a busy node rests between iterations. | superseded by [beat](beat.md) |
 | [following-the-bottleneck](following-the-bottleneck.md) | What limits few large nodes at full speed. | current |
 | [few-holders](few-holders.md) | How a large cluster chooses the nodes that store its shards. | current |
+| [unfiled-rows](unfiled-rows.md) | How rows that nobody reads pass the cache. | current |
 | [the-commit-path](the-commit-path.md) | What a commit costs its host and its home, and why hosts still keep states. | current |
 | [ticking-what-is-due](ticking-what-is-due.md) | Which shards a tick visits. | current |
 | [an-idle-node](an-idle-node.md) | What wakes a node that has no events, and how it dozes. | current |

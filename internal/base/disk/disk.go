@@ -25,8 +25,6 @@ func (s Space) Valid() bool { return s < EndOfNarrowSpaces || s >= FirstWideSpac
 type Key struct {
 	Space Space
 	Name  string
-	// FetchOnly tells Prefetch that the value is not needed yet.
-	FetchOnly bool
 }
 
 // Disk is a WAL and a set of tables, used from one goroutine.

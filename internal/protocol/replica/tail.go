@@ -30,7 +30,7 @@ type Disk struct {
 	asideChanged bool
 	asideBytes   *uint64 // nil until it is added up
 	youngShare   int
-	expected
+	keys         []disk.Key // that are about to be used
 }
 
 func (d *Disk) buffer() []byte {

@@ -11,14 +11,20 @@ import (
 
 // table is what memory holds about one space.
 type table struct {
+	unfiled unfiled
+	// passing says that it takes writes unfiled.
+	passing bool
+	// rewrites counts the writes that found an entry, since the last checkpoint began.
+	rewrites uint32
+
 	ids    []entryID // its cached entries; the first sorted are in key order
 	sorted int
 	// limit is above all its keys that only the cold tables have. "" says that there are none.
 	limit string
 	// cleared says that the next checkpoint must delete what the cold tables have of it.
 	cleared bool
-	// read says that Get is used on it, so its entries are worth keeping.
-	read bool
+	// readBefore is the number of the checkpoint after its last Get, or 0. Entries that are read are worth keeping.
+	readBefore uint32
 	// departures counts the times that entries have left the cache.
 	departures uint32
 }
@@ -47,6 +53,7 @@ type cache struct {
 	// wanted is how many bytes have proved worth keeping since the last checkpoint.
 	wanted int
 
+	freezes  uint32
 	frozen   bool
 	frozenAt uint32 // the first time of the clock that the snapshot lacks
 	shared   bool   // another goroutine reads the snapshot
@@ -84,6 +91,13 @@ func (c *cache) table(space disk.Space) *table {
 		c.tables = append(c.tables, make([]table, slotsPerGroup)...)
 	}
 	return &c.tables[slot]
+}
+
+// toRead is filed, for a table that is read by key.
+func (c *cache) toRead(space disk.Space) *table {
+	t := c.filed(space)
+	t.readBefore, t.passing = c.freezes+1, false
+	return t
 }
 
 func (c *cache) find(space disk.Space, key string, hash uint64) entryID {
@@ -129,6 +143,22 @@ func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *en
 	t := c.table(space)
 	t.ids = append(t.ids, id)
 	return e
+}
+
+// change reports whether a key is cached, and if so splices its value.
+func (c *cache) change(space disk.Space, key string, hash uint64, keep int, rest []byte, hint usage) bool {
+	id := c.find(space, key, hash)
+	if id != 0 {
+		c.splice(id, keep, rest, hint)
+	}
+	return id != 0
+}
+
+// addChanged caches the new value of a key that is not cached yet, unless that deletes nothing.
+func (c *cache) addChanged(t *table, space disk.Space, key string, hash uint64, value []byte, hint usage) {
+	if len(value) > 0 || key < t.limit {
+		c.add(space, key, hash, value).usage = hint
+	}
 }
 
 // addCold caches what the cold tables have of a key, or that they have nothing.
@@ -209,7 +239,8 @@ func (c *cache) clear(space disk.Space) {
 		}
 	}
 	// A running checkpoint may be moving some of these entries into the cold tables.
-	t.cleared = t.cleared || t.limit != "" || c.frozen && len(t.ids) > 0
+	t.cleared = t.cleared || t.limit != "" || c.frozen && len(t.ids)+t.unfiled.frozen > 0
+	c.dropUnfiled(t)
 	t.ids, t.sorted, t.limit = nil, 0, ""
 	t.departures++
 }
@@ -222,6 +253,11 @@ func (c *cache) changedSinceFreeze(e *entry) bool {
 // evict drops entries that a finished checkpoint has moved into the cold tables, unless they changed since.
 func (c *cache) evict(s spill) {
 	t := c.table(s.space)
+	c.freeBlocks(s.blocks)
+	overruled := t.unfiled.frozen > 0 // no entry has changed then, and none may stay
+	if u := &t.unfiled; overruled {
+		u.full, u.frozen = slices.Clone(u.full[u.frozen:]), 0
+	}
 	if t.cleared {
 		return
 	}
@@ -234,7 +270,7 @@ func (c *cache) evict(s spill) {
 		c.index.Prefetch(c.at(id).hash)
 	}
 	for _, id := range s.ids {
-		if !c.changedSinceFreeze(c.at(id)) {
+		if overruled || !c.changedSinceFreeze(c.at(id)) {
 			c.unlink(id)
 			c.release(id)
 		}
@@ -252,6 +288,7 @@ func (c *cache) evict(s spill) {
 		kept = slices.Clone(kept)
 	}
 	t.ids, t.sorted = kept, sorted
+	t.passing = t.readBefore < c.freezes && s.rows >= max(leastPassing, len(kept), rowsForARewrite*s.rewrites)
 }
 
 // thaw applies up to n of the changes that waited for a checkpoint, and reports whether none is left.

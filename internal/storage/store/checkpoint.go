@@ -204,7 +204,7 @@ func (s *Store) tidy() {
 		}
 	case len(s.spills) > 0:
 		for n := 0; n < step && len(s.spills) > 0; s.spills = s.spills[1:] {
-			n += len(s.spills[0].ids)
+			n += len(s.spills[0].ids) + len(s.spills[0].blocks)
 			s.cache.evict(s.spills[0])
 		}
 	case s.health.err() != nil:

@@ -147,7 +147,9 @@ func TestACheckpointKeepsMuchOnlyWhileThatIsUsed(t *testing.T) {
 		for range 9 {
 			for range 5000 {
 				next++
-				s.Put(0, fmt.Sprint(int64(next)%c.keys), value)
+				key := fmt.Sprint(int64(next) % c.keys)
+				s.Get(0, key)
+				s.Put(0, key, value)
 			}
 			checkpointNow(s)
 		}

@@ -113,7 +113,7 @@ type frozenTable struct {
 
 func (s *Store) freezeTable(space disk.Space, older *cold.Snapshot) frozenTable {
 	c, frozen := s.cache, frozenTable{space: space}
-	t := c.table(space)
+	t := c.filed(space)
 	for _, id := range c.ordered(t, "") {
 		if e := c.at(id); !e.clean || e.late != 0 {
 			frozen.cached = codec.Bytes(codec.Bytes(frozen.cached, c.key(id)), c.get(id))

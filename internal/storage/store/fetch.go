@@ -44,6 +44,7 @@ type fetches struct {
 
 // Fetch implements disk.Disk. It goes by the key's hash, which also names the read, so a collision costs Get a wait.
 func (s *Store) Fetch(space disk.Space, key string) disk.Read {
+	s.cache.toRead(space)
 	s.takeFetched()
 	f, hash := &s.fetches, hashKey(space, key)
 	for range s.cache.index.Matches(uint32(hash)) {
@@ -151,7 +152,7 @@ func (s *Store) takeFetched() {
 	for _, d := range done {
 		delete(f.begun, d.hash)
 		f.ended = append(f.ended, disk.Read(d.hash))
-		if c.table(d.Space).departures == d.departures && c.find(d.Space, d.Name, d.hash) == 0 {
+		if c.filed(d.Space).departures == d.departures && c.find(d.Space, d.Name, d.hash) == 0 {
 			c.addCold(d.Space, d.Name, d.hash, d.value)
 		}
 	}

@@ -31,7 +31,7 @@ type keysReads struct {
 
 // FetchKeys implements disk.Disk.
 func (s *Store) FetchKeys(space disk.Space, from string, most int) *disk.Keys {
-	c, t := s.cache, s.cache.table(space)
+	c, t := s.cache, s.cache.filed(space)
 	r := &keysRead{asked: &disk.Keys{}, most: most}
 	for _, id := range c.ordered(t, from) {
 		key := strings.Clone(c.key(id))

@@ -68,6 +68,8 @@ func (c change) applyTo(s *Store) {
 		s.Clear(c.space)
 	case len(c.value) == 0:
 		s.Delete(c.space, c.key)
+	case slices.Contains(blindSpaces, c.space):
+		s.Put(c.space, c.key, c.value)
 	default:
 		old, keep := s.Get(c.space, c.key), 0
 		for keep < min(len(old), len(c.value)-1) && old[keep] == c.value[keep] {
@@ -204,7 +206,10 @@ func (w *workload) open(dir string, o Options) {
 }
 
 func (w *workload) write() {
-	c := randomChange(w.rand, len(w.history)+1)
+	w.apply(randomChange(w.rand, len(w.history)+1))
+}
+
+func (w *workload) apply(c change) {
 	record := c.encode()
 	w.store.AppendWAL(record)
 	c.applyTo(w.store)
@@ -255,6 +260,25 @@ func (w *workload) close() {
 	}
 }
 
+func (w *workload) checkBytes() {
+	w.Helper()
+	w.store.AwaitCheckpoint()
+	for w.store.busy {
+		w.store.tidy()
+	}
+	c, counted := w.store.cache, 0
+	for id := range c.inUse.all() {
+		counted += c.size(id)
+	}
+	for i := range c.tables {
+		u := &c.tables[i].unfiled
+		counted += blockBytes * (len(u.full) + min(int(u.open.length), 1))
+	}
+	if counted != c.bytes {
+		w.Fatalf("the cache holds %d bytes, but believes %d", counted, c.bytes)
+	}
+}
+
 func TestTablesMatchAModel(t *testing.T) {
 	t.Parallel()
 	const seeds uint64 = max(1, 8/thinning)
@@ -270,17 +294,7 @@ func TestTablesMatchAModel(t *testing.T) {
 			if stats := w.store.Stats(); seed%4 == 0 && stats.ColdWrites == 0 || stats.Checkpoints < 2 {
 				t.Fatalf("the test never reached the cold tables: %+v", stats)
 			}
-			counted := 0
-			w.store.AwaitCheckpoint()
-			for w.store.busy {
-				w.store.tidy()
-			}
-			for id := range w.store.cache.inUse.all() {
-				counted += w.store.cache.size(id)
-			}
-			if counted != w.store.cache.bytes {
-				t.Fatalf("the cache holds %d bytes, but believes %d", counted, w.store.cache.bytes)
-			}
+			w.checkBytes()
 			w.close()
 		}
 	}

@@ -15,7 +15,7 @@ type snapshot struct {
 	inUse         bitset[entryID]
 	clock         uint32
 	slots         slots
-	read          []bool // for each slot: is Get used on it?
+	tables        []frozenUse // by slot
 	cleared       []disk.Space
 	bytes, wanted int
 	// mayBeCold is set before an erasure, which drops a replaced row only if the cold tables have the newer one.
@@ -24,12 +24,26 @@ type snapshot struct {
 	// What split has made of it:
 	hot    bitset[entryID]
 	spills []spill
+
+	sorting sorting
 }
 
-// spill is the entries of one space that leave the cache, in key order.
+// frozenUse is how a table was used before a snapshot.
+type frozenUse struct {
+	read     bool // Get is used on it
+	rewrites uint32
+	blocks   []cell
+}
+
+// spill is what leaves the cache of one space.
 type spill struct {
-	space disk.Space
-	ids   []entryID
+	space    disk.Space
+	ids      []entryID
+	blocks   []cell // of unfiled writes
+	rewrites int
+
+	// Once it is written:
+	rows  int
 	limit string // above all their keys
 }
 
@@ -39,12 +53,13 @@ func (c *cache) freeze() *snapshot {
 	c.frozen, c.shared, c.frozenAt = true, true, c.clock()
 	s := &snapshot{
 		slab: slab{slices.Clone(c.chunks), slices.Clone(c.pages)}, inUse: slices.Clone(c.inUse),
-		clock: c.clock(), slots: slices.Clone(c.slots), read: make([]bool, len(c.tables)), bytes: c.bytes, wanted: c.wanted + c.large,
+		clock: c.clock(), slots: slices.Clone(c.slots), tables: make([]frozenUse, len(c.tables)), bytes: c.bytes, wanted: c.wanted + c.large,
 	}
-	c.wanted = 0
+	c.wanted, c.freezes = 0, c.freezes+1
 	for space, i := range c.slots.all {
 		t := &c.tables[i]
-		s.read[i] = t.read
+		s.tables[i], t.rewrites = frozenUse{t.readBefore != 0, t.rewrites, t.unfiled.freeze()}, 0
+		t.passing = t.passing && !t.unfiled.empty()
 		if t.cleared {
 			s.cleared, t.cleared = append(s.cleared, space), false
 		}
@@ -60,11 +75,13 @@ const (
 	ranks           = 2 * ages
 )
 
+func (s *snapshot) tableOf(e *entry) *frozenUse { return &s.tables[s.slots.of(e.space())] }
+
 func (s *snapshot) rank(e *entry) int {
 	age := s.clock - e.written
 	shift := bits.Len32(age / (2 * agesPerDoubling))
 	rank := shift*agesPerDoubling + int(age>>shift)
-	if !s.read[s.slots.of(e.space())] {
+	if !s.tableOf(e).read {
 		rank += ages
 	}
 	return rank
@@ -76,7 +93,7 @@ const retiredFor = 8192 / writesPerClock
 // unwanted reports whether an entry leaves the cache even if there is room. The more room
 // a checkpoint makes, the later the next one comes. A large value costs too much to read back.
 func (s *snapshot) unwanted(e *entry) bool {
-	return e.deleted() || e.usage == retired && s.clock-e.written > retiredFor && e.length <= maxCell
+	return e.deleted() || e.usage == retired && s.clock-e.written > retiredFor && e.length <= maxCell || len(s.tableOf(e).blocks) > 0
 }
 
 // worthKeeping is how many entries may stay for one that was used again, and had this age at the last checkpoint.
@@ -132,13 +149,10 @@ func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 			hot.add(id)
 		}
 	}
-	lists, room := s.bySlot(leaving), []uint64(nil)
+	lists := s.bySlot(leaving)
 	for space, slot := range s.slots.all {
-		if ids := lists[slot]; len(ids) > 0 {
-			s.slab.prefetch(ids)
-			room = slices.Grow(room[:0], len(ids))
-			s.slab.sort(ids, 0, room)
-			spills = append(spills, spill{space, ids, s.limit(ids)})
+		if t := &s.tables[slot]; len(lists[slot])+len(t.blocks) > 0 {
+			spills = append(spills, spill{space: space, ids: lists[slot], blocks: t.blocks, rewrites: int(t.rewrites)})
 		}
 	}
 	return hot, spills
@@ -146,7 +160,7 @@ func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 
 // bySlot lists some entries for each slot. The lists share one allocation.
 func (s *snapshot) bySlot(entries bitset[entryID]) [][]entryID {
-	counts, total := make([]int32, len(s.read)), 0
+	counts, total := make([]int32, len(s.tables)), 0
 	for id := range entries.all() {
 		counts[s.slots.of(s.slab.at(id).space())]++
 		total++
@@ -163,10 +177,10 @@ func (s *snapshot) bySlot(entries bitset[entryID]) [][]entryID {
 }
 
 // limit returns a key just above the last of these that is not deleted, or "".
-func (s *snapshot) limit(ids []entryID) string {
+func (s *slab) limit(ids []entryID) string {
 	for _, id := range slices.Backward(ids) {
-		if !s.slab.at(id).deleted() {
-			return s.slab.key(id) + "\x00"
+		if !s.at(id).deleted() {
+			return s.key(id) + "\x00"
 		}
 	}
 	return ""
@@ -181,48 +195,59 @@ func clearedIn(snaps []*snapshot) (spaces []disk.Space) {
 	return slices.Compact(spaces)
 }
 
-// laneSpill is a spill with the entries that it names.
-type laneSpill struct {
-	spill
+// rows is some of one table's, in key order.
+type rows struct {
+	ids  []entryID
 	slab *slab
+}
+
+// rowsOf completes a spill, and returns its rows. They are valid until its next call.
+func (s *snapshot) rowsOf(sp *spill) rows {
+	s.slab.prefetch(sp.ids)
+	r := rows{s.sorting.latest(&s.slab, sp), &s.sorting.slab}
+	sp.rows, sp.limit = len(r.ids), r.slab.limit(r.ids)
+	sp.rewrites += len(s.sorting.ids) - len(r.ids)
+	return r
 }
 
 // eachSpilled visits the changed rows that leave the lanes' caches, in order of their spaces and keys.
 func eachSpilled(snaps []*snapshot, visit func(space disk.Space, key string, value []byte)) {
+	type laneSpill struct {
+		*spill
+		of *snapshot
+	}
 	var all []laneSpill
 	for _, s := range snaps {
-		all = slices.Grow(all, len(s.spills))
-		for _, spill := range s.spills {
-			all = append(all, laneSpill{spill, &s.slab})
+		for i := range s.spills {
+			all = append(all, laneSpill{&s.spills[i], s})
 		}
 	}
 	slices.SortFunc(all, func(a, b laneSpill) int { return cmp.Compare(a.space, b.space) })
-	for len(all) > 0 {
-		lanes := 1
-		for lanes < len(all) && all[lanes].space == all[0].space {
-			lanes++
+	for lanes := []rows(nil); len(all) > 0; lanes = lanes[:0] {
+		space := all[0].space
+		for ; len(all) > 0 && all[0].space == space; all = all[1:] {
+			lanes = append(lanes, all[0].of.rowsOf(all[0].spill))
 		}
-		for _, run := range inKeyOrder(all[:lanes]) {
-			for id := range run.slab.prefetched(slices.Values(run.ids)) {
+		for _, run := range inKeyOrder(lanes) {
+			for _, id := range run.ids {
 				if e := run.slab.at(id); !e.clean {
-					visit(run.space, run.slab.key(id), run.slab.value(&e.cell))
+					visit(space, run.slab.key(id), run.slab.value(&e.cell))
 				}
 			}
 		}
-		all = all[lanes:]
 	}
 }
 
-// inKeyOrder merges several lanes' spills of one table. Few tables are shared, and those are small.
-func inKeyOrder(spills []laneSpill) (rows []laneSpill) {
-	if len(spills) == 1 {
-		return spills
+// inKeyOrder merges several lanes' rows of one table. Few tables are shared, and those are small.
+func inKeyOrder(lanes []rows) (single []rows) {
+	if len(lanes) == 1 {
+		return lanes
 	}
-	for _, s := range spills {
-		for i := range s.ids {
-			rows = append(rows, laneSpill{spill{space: s.space, ids: s.ids[i : i+1]}, s.slab})
+	for _, r := range lanes {
+		for i := range r.ids {
+			single = append(single, rows{r.ids[i : i+1], r.slab})
 		}
 	}
-	slices.SortFunc(rows, func(a, b laneSpill) int { return strings.Compare(a.slab.key(a.ids[0]), b.slab.key(b.ids[0])) })
-	return rows
+	slices.SortFunc(single, func(a, b rows) int { return strings.Compare(a.slab.key(a.ids[0]), b.slab.key(b.ids[0])) })
+	return single
 }

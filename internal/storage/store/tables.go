@@ -4,13 +4,12 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/base/disk"
-	"rove.example/rove/internal/base/prefetch"
 )
 
 // Get implements disk.Disk.
 func (s *Store) Get(space disk.Space, key string) []byte {
 	c, hash := s.cache, hashKey(space, key)
-	c.table(space).read = true
+	c.toRead(space)
 	s.takeFetched()
 	if id := c.find(space, key, hash); id != 0 {
 		return c.get(id)
@@ -52,21 +51,28 @@ func (s *Store) Retire(space disk.Space, key string, keep int, rest []byte) {
 }
 
 func (s *Store) write(space disk.Space, key string, keep int, rest []byte, hint usage) {
-	c, hash := s.cache, hashKey(space, key)
-	switch id := c.find(space, key, hash); {
-	case id != 0:
-		c.splice(id, keep, rest, hint)
-	case keep > 0:
-		if old := s.cold.Get(nil, space, key); old != nil { // nil if the disk has failed
-			c.add(space, key, hash, append(old[:keep], rest...)).usage = revived
-		}
-	case len(rest) > 0 || key < c.table(space).limit:
-		c.add(space, key, hash, rest).usage = hint
+	c := s.cache
+	if keep > 0 || !c.putUnfiled(c.table(space), key, rest) {
+		s.writeEntry(space, key, keep, rest, hint)
 	}
 	s.changed = true
 	c.writes++
 	if c.writes%writesPerTidy == 0 {
 		s.tidy()
+	}
+}
+
+func (s *Store) writeEntry(space disk.Space, key string, keep int, rest []byte, hint usage) {
+	c, hash := s.cache, hashKey(space, key)
+	switch t := c.filed(space); {
+	case c.change(space, key, hash, keep, rest, hint):
+		t.rewrites++
+	case keep == 0:
+		c.addChanged(t, space, key, hash, rest, hint)
+	default:
+		if old := s.cold.Get(nil, space, key); old != nil { // nil if the disk has failed
+			c.add(space, key, hash, append(old[:keep], rest...)).usage = revived
+		}
 	}
 }
 
@@ -80,18 +86,9 @@ type prefetching struct {
 func (s *Store) Prefetch(keys []disk.Key) {
 	c, w := s.cache, &s.prefetching
 	w.hashes = w.hashes[:0]
-	var space disk.Space
 	for i := range keys {
-		key := &keys[i]
-		hash := uint32(hashKey(key.Space, key.Name))
-		if key.FetchOnly {
-			c.index.Prefetch(hash)
-			continue
-		}
-		w.hashes = append(w.hashes, hash)
-		if key.Space != space {
-			space = key.Space
-			prefetch.Value(c.table(space))
+		if key := &keys[i]; !c.table(key.Space).passing {
+			w.hashes = append(w.hashes, uint32(hashKey(key.Space, key.Name)))
 		}
 	}
 	w.ids = c.index.Guess(w.ids[:0], w.hashes)
@@ -116,7 +113,7 @@ func (s *Store) Scan(space disk.Space, from string, visit func(key string, value
 	s.scans++
 	defer func() { s.scans-- }()
 	c := s.cache
-	t := c.table(space)
+	t := c.filed(space)
 	cached := c.ordered(t, from)
 	visitCached := func() bool {
 		id := cached[0]
