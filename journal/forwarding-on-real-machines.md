@@ -37,3 +37,10 @@ Each row is one run of 20 s, and all 22 million verdicts were right. "Gateways" 
 3. **The beat is now the largest part of the wait.** It adds 45 ms or more to the p99, and saves 30 to 60% of the holders' CPU.
 
 The two runs at 55,000 with p99s of 125 and 101 ms sent their frames in the same way, so a single run's p99 is good to about a quarter.
+
+## The second questions
+
+These too were written first, and take the same machines.
+
+3. With a shorter beat in large clusters, is the p99 under 100 ms by default? Does it stay so when links send as seldom as they would among 1,000 nodes?
+4. Gateways are holders. At peak traffic, how long do verdicts wait when one loses its power, when a zone's holders are cut off, and when three are replaced? On one machine a dead node's kernel still answers, and the survivors get its cores.
