@@ -83,6 +83,21 @@ The period goes by the cluster's size and round trip, on which all nodes agree. 
 
 Acknowledgements had a p99 of 190 ms in every real run. That is `limits.DeferAnswers`, for senders that don't wait, and no verdict waits for it.
 
+## A thousand nodes
+
+These have the calm machines, with 42 holders and one reader of all verdicts. The last column is the median holder's share of its core.
+
+| | events/s | median, p99 | frames an event | busy |
+|---|---|---|---|---|
+| the ferry and hubs | 100,000 | 46, 101 | 2.8 | 0.30 |
+| gateways, and a holder is dense from 13,000 frames a second | 100,000 | 45, 112; 44, 105; 43, 123 | 4.2 | 0.61 |
+| from 16,000 | 100,000 | 41, 92; 42, 105; 41, 99 | 3.9 | 0.54 |
+| **and it counts as behind only with twice the frames in an iteration** | 100,000 | **40, 94; 42, 109; 42, 82** | 3.5 | 0.48 |
+| the ferry and hubs | 1,000,000 | 133, 236 | 0.4 | 0.27 |
+| gateways | 1,000,000 | 61, 123 | 0.5 | 0.88 |
+
+A few dense holders are the worst state, since all the others then pass their frames on and still have their own direct ones. We first blamed a limit that they had learnt during the fill, but forgetting that changed no figure.
+
 ## The host's limit
 
 - **Wrong:** we began with eight times the idle limit in a large cluster, and the first real run had that. It let a flood swamp five slow holders for good, which two long tests showed only after it had landed. Without it the model's p99 was the same within its noise.

@@ -12,12 +12,13 @@ const (
 	countsOver = 4
 	// The node stays dense for denseFor after the last count that came near the limit.
 	denseFor, near = time.Second, 0.8
-	// Where packets are dear, a node falls behind before it reaches the limit. What it managed then is its limit for swampedFor.
+	// Where packets are dear, a node falls behind before it reaches the limit. What it managed then is its limit while it stays dense, for up to swampedFor.
 	swampedFor = time.Minute
 )
 
-// A holder may have as many frames in a second as it would as a gateway. Any other node would then have far fewer.
-const holderFrames, hostFrames = float64(2 * time.Second / frameTime), 2500
+// These are frames a second, both ways. A holder may have a fifth more than it would as a gateway, since each dense one adds to the others' work.
+// Any other node would have far fewer.
+const holderFrames, hostFrames = 1.2 * float64(2*time.Second/frameTime), 2500
 
 // density counts the frames that could be forwarded, whichever way they take.
 type density struct {
@@ -36,18 +37,18 @@ type tally struct {
 	frames, iterations int
 }
 
-// endIteration is given the most neighbours that a gateway has. A node whose iterations have more frames than that is behind.
+// endIteration is given the most neighbours that a gateway has. A node is behind if its iterations have more than a frame to and from each.
 func (d *density) endIteration(now time.Duration, degree int) {
 	if d.iterations++; now < d.since+limits.Beat {
 		return
 	}
 	rate, limit := float64(d.frames)/(now-d.since).Seconds(), d.limit
-	if d.swamped++; d.frames < degree*d.iterations || now < d.until {
+	if d.swamped++; d.frames < 2*degree*d.iterations || now < d.until {
 		d.swamped = 0
 	} else if d.swamped == countsOver {
-		d.managed, d.managedUntil, d.over = near*rate, now+swampedFor, countsOver
+		d.managed, d.managedUntil, d.began, d.until = near*rate, now+swampedFor, now, now+denseFor
 	}
-	if now < d.managedUntil {
+	if now < d.managedUntil && now < d.until {
 		limit = min(limit, d.managed)
 	}
 	if d.over++; rate < limit {
