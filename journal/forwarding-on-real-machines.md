@@ -44,3 +44,26 @@ These too were written first, and take the same machines.
 
 3. With a shorter beat in large clusters, is the p99 under 100 ms by default? Does it stay so when links send as seldom as they would among 1,000 nodes?
 4. Gateways are holders. At peak traffic, how long do verdicts wait when one loses its power, when a zone's holders are cut off, and when three are replaced? On one machine a dead node's kernel still answers, and the survivors get its cores.
+
+## The second runs
+
+These had new machines of the same sizes, and a build in which a large cluster's beat is 20 ms, or about 10 where frames are forwarded. Its hosts also doze and keep less.
+The holders were noisier than the first: the median one lost 2 to 6% of its cores, and the worst 30%, so that it was given no homes. Each row is one run, and all 24 million verdicts were right.
+
+| case | seconds | a verdict's median, p99 and longest wait, ms | the holders' and the hosts' µs an event |
+|---|---|---|---|
+| 55,000 events/s | 20 | 32, **74**, 401 | 100, 333 |
+| 550,000 | 20 | 51, 108, 513 | 27, 60 |
+| 550,000, with links that send half as often, as among 1,000 nodes | 20 | 64, 141, 524 | 26, 56 |
+| 1,000,000, all carried | 60 | 61, 235, 2,595 | 21, 41 |
+| 55,000, and for 8 s ten times the mean at one machine | 20 | 27, 62, 189 | |
+| 55,000, and three holders are killed and replaced by empty ones | 45 | 37, 95, 415 | |
+| 550,000, and one holder is cut off and loses its power | 40 | 52, 142, **1,275** | |
+| 550,000, and a zone's eight holders are cut off for 15 s | 45 | 54, 302, **6,070** | |
+
+3. **At the ordinary rate the p99 is under 100 ms, and at the peak it is not.** The shorter beat took about 40 ms off the p99, and costs a quarter to a third more CPU at 55,000 and 550,000.
+   At a million the 24 holders had nearly twice the load that the target gives to 42, and the noisy ones lost their homes again and again. A slow holder's homes all went to one partner, which then had 22 where the others had 11.
+4. **No fault made the cluster fall behind, but the longest waits miss their goals** of 1 s for a machine and 2 s for a zone. In the zone's case, the p99 was over 0.5 s for only two seconds after the cut, while a few verdicts came 3 to 6 s late.
+
+A host took 58 to 68 MiB, where the first runs' took 91 to 100. At 240 events a second it took 0.08 core, and the goal for 100 is 0.03.
+The zone's hosts stayed connected, since a sender that is cut off can get no verdict.
