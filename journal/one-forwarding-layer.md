@@ -52,6 +52,8 @@ These have the noisy machines and the beat of 40 ms. The last column is the medi
 Where all nodes have one core and hold shards, and a packet takes 100 µs, the gateways are full. Forty-eight such nodes at 100,000 events a second went from 76, 119 to 173, 372, and a hundred from 73, 126 to 176, 543.
 A stride of three times the length gave 105, 179 and 97, 166 before the beat was shortened. No node can see what its network's tunnel costs, so the stride is fixed for holders with several cores.
 
+With five holders for 400 hosts the stride was 30 ms, and a key with 400 writers waited 54 ms in place of under 36. So it takes eight holders to forward at all.
+
 ## On real machines
 
 Twenty-four holders with six cores and 226 hosts with one ran 3,000 rules, with a bare round trip of 1.6 ms and 9 at the p99. Each cell is one run. The first build had the beat of 40 ms, and planes that shared links.

@@ -20,7 +20,7 @@ func randomView(random *rand.Rand) *cluster.View {
 	view := &cluster.View{}
 	view.Format = forwardsFrom
 	nodes, zones := 32+random.IntN(60), 1+random.IntN(4)
-	holders := 3 + random.IntN(nodes-2)
+	holders := fewestGateways + 1 + random.IntN(nodes-fewestGateways)
 	for i := range nodes {
 		view.Nodes = append(view.Nodes, cluster.Node{ID: cluster.NodeID(i + 1), Addr: strconv.Itoa(i), Holds: i < holders, Zone: fmt.Sprint(random.IntN(zones))})
 	}
@@ -31,7 +31,7 @@ func TestGatewaysAreFewHoldersNearTheirNodes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(500) {
 		view, dealt := randomView(rand.New(rand.NewPCG(seed, 1))), map[cluster.NodeID]gateways{}
-		o := dealGateways(view.Nodes, func(id cluster.NodeID, ways gateways) { dealt[id] = ways })
+		o := dealGateways(view.Nodes, planes, func(id cluster.NodeID, ways gateways) { dealt[id] = ways })
 		planeOf, local, clients := map[cluster.NodeID]int{}, map[string]int{}, map[cluster.NodeID]int{}
 		for id, ways := range dealt {
 			if slices.Contains(ways[:], id) {

@@ -12,6 +12,9 @@ import (
 // planes is how many copies of a frame are forwarded. No gateway is in two planes, so no one node or link can hold up both.
 const planes = 2
 
+// With under fewestGateways, a host's messages share frames anyway, and a stride would be long.
+const fewestGateways = 8
+
 // frameTime is what a slow machine's network may take of a core to send a frame and to get one.
 const frameTime = 150 * time.Microsecond
 
@@ -20,7 +23,7 @@ type gateways [planes]cluster.NodeID
 
 // overlay is the shape of the forwarding layer under one view.
 type overlay struct {
-	// degree is the most neighbours that a gateway has. It is 0 if the cluster has no two gateways.
+	// degree is the most neighbours that a gateway has. It is 0 if the cluster has too few.
 	degree int
 }
 
@@ -33,7 +36,7 @@ func (o overlay) stride() time.Duration {
 // dealGateways gives each of n nodes its gateways. Those are up to 2√n holders, since these are the strong and lasting machines,
 // and a frame for one of them then takes only two legs. They are in the node's own zone if that has any, so a frame crosses
 // between zones once, and a lost zone takes no other's. A node that is down gets some too, since it may only be swamped.
-func dealGateways(nodes []cluster.Node, put func(cluster.NodeID, gateways)) overlay {
+func dealGateways(nodes []cluster.Node, fewest int, put func(cluster.NodeID, gateways)) overlay {
 	sizes, fit, working := map[string]int{}, []*cluster.Node(nil), 0
 	for i := range nodes {
 		n := &nodes[i]
@@ -58,7 +61,7 @@ func dealGateways(nodes []cluster.Node, put func(cluster.NodeID, gateways)) over
 			own[plane].ids, everywhere[plane].ids, planeOf[n.ID] = append(own[plane].ids, n.ID), append(everywhere[plane].ids, n.ID), plane
 		}
 	}
-	if len(planeOf) < planes {
+	if len(planeOf) < fewest {
 		return overlay{}
 	}
 
