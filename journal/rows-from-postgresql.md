@@ -67,5 +67,5 @@ The connector's peak memory was 217 MiB for a transaction of a million rows and 
 ## Open
 
 - A restore with no new timeline goes unseen if the copy was taken within the last second that a killed connector had sent. A tester showed that, and got the same verdicts as with the break, since every row of the restored log is still read. A crash of server and connector leaves the same picture, so a break there would cost each such crash 30 days of doubt.
-- [Some changes to tables](bugs/tables-came-and-went-unseen.md) are found late or not at all.
+- A table that is [briefly unlogged](bugs/tables-came-and-went-unseen.md) goes unseen.
 - A busy key takes one row for each round trip, as in Kafka.

@@ -17,6 +17,6 @@
 **Fix.** For `doubt-for` after a break, the cursor names that break's gate. Doubt towards connectors then settles only on a key that has the gate, or a record in another partition. An unsure gate already ends all settling.
 Under `tokens` and `seq` no key has a gate. There a topic's expired start and its growth don't count, or else `settle` would do nothing on most topics for their first month.
 
-**Open.** A home whose view lags behind a whole roll call can still settle once. A tester paused nodes across the break in a few runs, and did not get that.
+**Open.** A home whose view lags behind a whole roll call can still settle once. A tester did not get that in two runs that paused a node, or in eight that cut its link to the leader: any message shows a node that it is behind.
 
 **Tests.** `TestNoDoubtSettlesTowardsARowThatABreakMayHaveLost` and `TestNoDoubtSettlesTowardsARecordThatABreakMayHaveLost`.

@@ -19,8 +19,20 @@ A connector also ended after 10 s if it started while a partitioned table was lo
 **Fix.** The census has the `xmin` of each table's type, which changes with its name, schema and owner, and that of its row in `pg_inherits`. So a change that was undone still shows. A changed table is a break unless it has never had a row.
 A table that has been covered since its creation is no break, however soon it was filled. The `xmin` alone can't tell that, since one transaction may create, fill and attach it, so the command's number is compared too. That gave the same on PostgreSQL 15 and 18, also after `VACUUM FULL` and `FREEZE`.
 
-With 5,000 published tables on a busy machine, the five looks a second take 14 to 17% of one of the server's cores, against 0.2% before. A look for each table's first row then made 1,000 of those take 36 s, so a reader that lags leaves it out, and takes 1.5 s as before. Each figure is of one run.
+With 5,000 published tables on a busy machine, the five looks a second take 14 to 17% of one of the server's cores, against 0.2% before.
 
-**Open.** A table that was covered since its creation can be unlogged unseen while no connector runs. A change is found within 200 ms, or at the next row of the changed table, so a row of another table can be judged before it.
+**When to look.** The first version looked every 200 ms, and whenever the server described a table. That made the first rows of 1,000 tables take 36 s in place of 1.5. It also still gave a false violation if one transaction attached a table and wrote to another, which the server does not describe again.
+Now a transaction's rows wait until a look's snapshot has that transaction. One look serves all that have committed, so a reader that lags waits for none, and the 1,000 tables take 1.4 s. The wait is bounded, since a commit may be waiting for a standby.
 
-**Tests.** `TestATableThatMayHaveUnreadRowsIsABreakAndUpkeepIsNone` and `TestAConnectorStartsWhileAMigrationHoldsItsLock`.
+| rows a second | median from insert to verdict, ms | p99 | the looks' share of a core |
+|---|---|---|---|
+| 20, before | 19, 21, 22 | 41, 43, 45 | under 1% |
+| 20, after | 21, 25, 27 | 45, 48, 50 | 2% |
+| 2,000, before | 30, 30, 33 | 50, 50, 123 | under 1% |
+| 2,000, after | 33, 33, 33 | 54, 55, 55 | 9% |
+
+These are three alternating runs of 6 s with `pgbench`, on a busy machine. Spacing the looks by the last one's time, and not the quickest's, gave a p99 of 58 to 99 ms.
+
+**Open.** A table can be unlogged and logged again between two looks. The catalog then shows only a new file, as after `VACUUM FULL`, which must be no break.
+
+**Tests.** `TestATableThatMayHaveUnreadRowsIsABreakAndUpkeepIsNone`, `TestARowIsReadOnlyAfterALookAtWhatItsTransactionChanged` and `TestAConnectorStartsWhileAMigrationHoldsItsLock`.

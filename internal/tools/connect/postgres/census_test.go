@@ -1,10 +1,12 @@
 package postgres_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -92,4 +94,23 @@ func TestAConnectorStartsWhileAMigrationHoldsItsLock(t *testing.T) {
 	s.connect()
 	s.want(map[string]int{"order approved-first violated": 1})
 	check(t, migration.Rollback())
+}
+
+// The server describes no table again here, so nothing in the stream tells of the change.
+func TestARowIsReadOnlyAfterALookAtWhatItsTransactionChanged(t *testing.T) {
+	s := startShopWith(t, invoiceSchema+`CREATE TABLE approvals (LIKE invoices) PARTITION BY LIST (cents); ALTER PUBLICATION rove ADD TABLE approvals;
+		CREATE TABLE imported (LIKE invoices); INSERT INTO imported VALUES (1, 'healthy', 'approved', 1)`, orderRules, invoiceTypes)
+	s.take("healthy", "open")
+	awaitConfirmed(s.db)
+	s.db.Exec("ALTER TABLE approvals ATTACH PARTITION imported DEFAULT; UPDATE invoices SET status = 'paid'")
+	s.want(map[string]int{"healthy approved-first unsure": 1})
+}
+
+func TestATableThatWasUnloggedBetweenTwoLooksIsABreak(t *testing.T) {
+	s := startShopWith(t, fmt.Sprintf(partitionedSchema, "ALL TABLES"), orderRules, invoiceTypes)
+	var err error
+	if s.breaksFrom("ALTER TABLE notes SET UNLOGGED; INSERT INTO notes VALUES (1); ALTER TABLE notes SET LOGGED") == 0 {
+		err = errors.New("no break is found")
+	}
+	known.Bug(t, err, "no break is found")
 }

@@ -95,12 +95,6 @@ func (r *reader) read(ctx context.Context) error {
 
 func (r *reader) step(ctx context.Context) error {
 	message, passed, err := r.stream.receive()
-	if _, describes := message.(*pglogrepl.RelationMessage); describes && len(r.described) == 0 && !r.hasLookedSinceCommit() {
-		// The server describes its tables again after a change to them. If it has ended the stream, that has the cause.
-		if _, err := r.look(ctx); err != nil && !errors.Is(err, errSlotGone) {
-			return err
-		}
-	}
 	switch m := message.(type) {
 	case nil:
 		if err == nil && r.begin == nil {
@@ -111,6 +105,9 @@ func (r *reader) step(ctx context.Context) error {
 		r.mu.Lock()
 		r.Sent = max(r.Sent, int64(m.FinalLSN)+1)
 		r.mu.Unlock()
+		if err == nil {
+			err = r.awaitLook(ctx)
+		}
 	case *pglogrepl.CommitMessage:
 		if last := landmarkOf(int64(m.CommitLSN), m.CommitTime); r.proof != nil {
 			r.proof.seen = last
@@ -134,12 +131,28 @@ func (r *reader) step(ctx context.Context) error {
 	return err
 }
 
-// hasLookedSinceCommit spares a reader that lags a query for each of thousands of tables. It allows for a commit that shows late.
-func (r *reader) hasLookedSinceCommit() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	last := r.seen[len(r.seen)-1]
-	return r.begin != nil && last.end > int64(r.begin.FinalLSN) && last.at.Sub(r.begin.CommitTime.Add(r.skew)) > lookInterval
+// awaitLook holds a transaction's rows until a look has seen it, and so any change to the tables before them.
+// One look serves all that have committed by then.
+func (r *reader) awaitLook(ctx context.Context) error {
+	for r.out.Preview == 0 {
+		r.mu.Lock()
+		last, pace, committed := r.seen[len(r.seen)-1], r.pace, r.begin.CommitTime.Add(r.skew)
+		r.mu.Unlock()
+		// A commit that waits for a standby shows late. It may even wait for this connector.
+		if last.sees(r.begin.Xid) || last.end > int64(r.begin.FinalLSN) && last.at.Sub(committed) > lookInterval {
+			break
+		}
+		if err := r.flush(ctx); err != nil {
+			return err
+		}
+		delivery.Rest(ctx, time.Until(last.at.Add(pace)))
+		if _, err := r.look(ctx); errors.Is(err, errSlotGone) { // the stream has the cause
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pass notes that every commit before a position has come.

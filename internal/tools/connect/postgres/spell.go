@@ -60,9 +60,9 @@ type spell struct {
 	cursor
 	// holding says that the spell has the slot and the cursor, and proven that the log before the cursor is the one that was read.
 	holding, proven bool
-	// seen has the latest sightings, and skew is the best of theirs.
-	seen []sighting
-	skew time.Duration
+	// seen has the latest sightings, and skew is the best of theirs. pace is the least time between two that rows ask for.
+	seen       []sighting
+	skew, pace time.Duration
 }
 
 // mark says that the cursor may go to a place once a batch and all earlier ones are acknowledged.

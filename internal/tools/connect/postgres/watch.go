@@ -15,6 +15,8 @@ import (
 const (
 	// lookInterval is how often the server is asked where its log ends.
 	lookInterval = 200 * time.Millisecond
+	// lookShare leaves the looks that rows wait for a tenth of the time.
+	lookShare = 10
 	// clockSightings is of how many the quickest gives the server's clock.
 	clockSightings = 10
 	drainInterval  = 20 * time.Millisecond
@@ -37,6 +39,15 @@ type sighting struct {
 	guarded bool
 	// digest and published are the digest and the summary of a census.
 	digest, published string
+	// It shows the changes of the transactions before unborn, but for those that are running.
+	unborn  int64
+	running []int64
+}
+
+// sees takes the lower half of an id, as the log has it.
+func (s *sighting) sees(xid uint32) bool {
+	age := int32(uint32(s.unborn) - xid)
+	return age > 0 && !slices.Contains(s.running, s.unborn-int64(age))
 }
 
 func (db *server) look(ctx context.Context, slot, publication string) (s sighting, err error) {
@@ -46,8 +57,9 @@ func (db *server) look(ctx context.Context, slot, publication string) (s sightin
 	err = db.ask(ctx, db.published()+`SELECT clock_timestamp(), (pg_current_wal_flush_lsn() - '0/0')::int8, (pg_current_wal_insert_lsn() - '0/0')::int8,
 		3 * current_setting('wal_writer_delay')::interval, coalesce(restart_lsn - '0/0', 0)::int8, coalesce(confirmed_flush_lsn - '0/0', 0)::int8, coalesce(active_pid, 0),
 		coalesce((to_jsonb(s) ->> 'failover')::bool AND current_setting('synchronized_standby_slots', true) <> '', false),
+		pg_snapshot_xmax(pg_current_snapshot())::text::int8, ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8),
 		`+digest+` FROM (SELECT) one LEFT JOIN pg_replication_slots s ON slot_name = $2`,
-		[]any{publication, slot}, &clock, &s.end, &s.inserted, &s.flushWithin, &s.held, &s.confirmed, &s.reader, &s.guarded, &s.digest)
+		[]any{publication, slot}, &clock, &s.end, &s.inserted, &s.flushWithin, &s.held, &s.confirmed, &s.reader, &s.guarded, &s.unborn, &s.running, &s.digest)
 	s.took = time.Since(s.at)
 	s.skew = s.at.Add(s.took / 2).Sub(clock)
 	return s, err
@@ -60,8 +72,8 @@ func (s *spell) look(ctx context.Context) (sighting, error) {
 	now, err := s.db.look(ctx, s.slot, s.publication)
 	latest, whole := s.census, true
 	if err == nil && now.digest != latest.digest {
-		if latest, whole, err = s.recount(ctx); err == nil {
-			now, err = s.db.look(ctx, s.slot, s.publication) // whose log ends past all that the census shows
+		if latest, whole, err = s.recount(ctx); err == nil { // which may show a later change
+			err = s.db.ask(ctx, "SELECT (pg_current_wal_insert_lsn() - '0/0')::int8", nil, &now.inserted)
 		}
 	}
 	if err != nil {
@@ -77,7 +89,8 @@ func (s *spell) look(ctx context.Context) (sighting, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.seen = append(s.seen[max(0, len(s.seen)+1-clockSightings):], now)
-	s.skew = slices.MinFunc(s.seen, func(a, b sighting) int { return cmp.Compare(a.took, b.took) }).skew
+	quickest := slices.MinFunc(s.seen, func(a, b sighting) int { return cmp.Compare(a.took, b.took) })
+	s.skew, s.pace = quickest.skew, min(lookShare*quickest.took, lookInterval)
 	if !s.holding {
 		return now, nil
 	}
