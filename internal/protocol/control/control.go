@@ -163,6 +163,7 @@ func (c *Control) Tick(now time.Duration) {
 	c.advance(now)
 	c.stopwatch.tick(now)
 	c.strain.tick(now)
+	c.clock.check.tick(now)
 	if c.fatal == nil {
 		c.tickRestart()
 		c.tickFounding()

@@ -15,6 +15,7 @@ const pacesBetweenChecks = 4
 type timeCheck struct {
 	wanted atomic.Bool
 	nextAt time.Duration // by the process's clock
+	told   time.Duration // to the lanes
 }
 
 // checkTime is due in each iteration, once the lanes have worked.
@@ -31,4 +32,12 @@ func (c *Core) checkDue() time.Duration {
 		return beat.Never
 	}
 	return c.timeCheck.nextAt - c.now + c.env.Now
+}
+
+// tellTimeChecked lets the answers go on that have waited for a check.
+func (c *Core) tellTimeChecked() {
+	if asOf := c.control.TimeChecked(); asOf != c.timeCheck.told {
+		c.timeCheck.told = asOf
+		c.giveAll(func(l *lane) { l.host.TimeChecked(asOf) })
+	}
 }

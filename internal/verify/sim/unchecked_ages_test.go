@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,4 +144,44 @@ func TestATimelyAnswerCountsThoughAllNodesRestartBeforeItsTriggerComes(t *testin
 		s.ack(s.home, askEvent, answerEvent)
 		return s.noneOverdue(t)
 	})
+}
+
+// An answer that overtakes its trigger at its own home waits for a check of the time.
+func TestAPausedVoterHoldsNoCheckOfTheTimeUp(t *testing.T) {
+	s := raceStage(t)
+	s.followingSpare().Pause(true)
+	for i, most := range []time.Duration{70 * ms, 15 * ms, 15 * ms} {
+		answer, began := answerEvent, s.Now
+		answer.Key = fmt.Sprint("k", i)
+		if s.ack(s.home, answer); s.Now-began > most {
+			t.Errorf("answer %d has waited %v", i, s.Now-began)
+		}
+	}
+}
+
+// Only the leader knows the time, and its word comes last.
+func TestALateAnswerDoesNotPassAtAHomeThatStoodStillWithAllVotersButOne(t *testing.T) {
+	const suspended, late = 350 * ms, 300 * ms
+	s := raceStage(t)
+	leader := s.Node(s.home.Core.Control().Leader())
+	if leader == s.home {
+		leader.Pause(true)
+		s.Run(2 * time.Second)
+		leader.Pause(false)
+		s.Run(20 * time.Second)
+		leader = s.Node(s.home.Core.Control().Leader())
+	}
+	due := s.Now + raceWithin
+	leader.Sick.Delay = 10 * ms
+	s.emit(askEvent, 0)
+	s.Run(due + late - suspended - s.Now)
+	wakes := s.Now + suspended
+	s.Net.Blocked = func(from, _ *Node, _ []byte) bool { return from == leader && s.Now < wakes }
+	s.suspend(s.home, suspended, slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == s.home || n == leader })...)
+	s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{s.home}, answerEvent))
+	s.Run(time.Second)
+	s.ack(s.home, askEvent)
+	if err := s.lateAnswerPassed(); err != nil {
+		t.Error(err)
+	}
 }
