@@ -25,6 +25,7 @@ At first a pile was dealt into up to 128, and 2 MiB were sorted at once. The liv
 | 128 piles, 2 MiB, chunks of 16 KiB | 280 to 304 MiB, 1.52 to 1.62 million events/s | 348 to 352 MiB, 1.81 to 1.94 million events/s |
 
 Those are three runs on 16 cores of a quiet machine. Each further level of the sort would also have added 40 MiB. So later deals have 16 piles, and the other sizes were halved, all at once.
+On a shared machine, with about 2 million events a day, that took the day from 352 MiB to between 231 and 248, and the week from 383 MiB to between 251 and 253. The week's CPU time rose from 75 s to 89. The new sizes have not been timed on a quiet machine.
 
 A profile is flat: 30% parsing, 19% monitors, 12% dealing, 9% gzip, and the rest in reading back and sorting.
 
