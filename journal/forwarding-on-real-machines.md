@@ -48,7 +48,7 @@ These too were written first, and take the same machines.
 ## The second runs
 
 These had new machines of the same sizes, and a build in which a large cluster's beat is 20 ms, or about 10 where frames are forwarded. Its hosts also doze and keep less.
-The holders were noisier than the first: the median one lost 2 to 6% of its cores, and the worst 30%, so that it was given no homes. Each row is one run, and all 24 million verdicts were right.
+The holders were noisier than the first: the median one lost 2 to 6% of its cores, and the worst 30%, so that it was given no homes. Each row is one run, and all 22 million verdicts were right.
 
 | case | seconds | a verdict's median, p99 and longest wait, ms | the holders' and the hosts' µs an event |
 |---|---|---|---|
