@@ -64,6 +64,7 @@ The holders were noisier than the first: the median one lost 2 to 6% of its core
 3. **At the ordinary rate the p99 is under 100 ms, and at the peak it is not.** The shorter beat took about 40 ms off the p99, and costs a quarter to a third more CPU at 55,000 and 550,000.
    At a million the 24 holders had nearly twice the load that the target gives to 42, and the noisy ones lost their homes again and again. A slow holder's homes all went to one partner, which then had 22 where the others had 11.
 4. **No fault made the cluster fall behind, but the longest waits miss their goals** of 1 s for a machine and 2 s for a zone. In the zone's case, the p99 was over 0.5 s for only two seconds after the cut, while a few verdicts came 3 to 6 s late.
+   We first blamed hosts that had lost both gateways. The counters point to one starved host instead: it lost 35 to 42% of its one core throughout, and was the only one of 231 with a queue or a repeated event. The same cut takes 0.9 s in the simulator.
 
 A host took 58 to 68 MiB, where the first runs' took 91 to 100. At 240 events a second it took 0.08 core, and the goal for 100 is 0.03.
 The zone's hosts stayed connected, since a sender that is cut off can get no verdict.
