@@ -33,6 +33,8 @@ Now a transaction's rows wait until a look's snapshot has that transaction. One 
 
 These are three alternating runs of 6 s with `pgbench`, on a busy machine. Spacing the looks by the last one's time, and not the quickest's, gave a p99 of 58 to 99 ms.
 
-**Open.** A table can be unlogged and logged again between two looks. The catalog then shows only a new file, as after `VACUUM FULL`, which must be no break.
+**Unlogged between two looks.** The first fix missed a table that is unlogged and logged again, since the catalog then shows only a new file, as after `VACUUM FULL`.
+But `ALTER TABLE` also makes a new TOAST table, while `VACUUM FULL` and `CLUSTER` keep theirs, so the census now has that. PostgreSQL keeps a listed table logged, so those are left out.
+The price is a needless break when a table that is not listed has a column's type rewritten, or has no TOAST table and is vacuumed in full. We prefer that to a false violation.
 
-**Tests.** `TestATableThatMayHaveUnreadRowsIsABreakAndUpkeepIsNone`, `TestARowIsReadOnlyAfterALookAtWhatItsTransactionChanged` and `TestAConnectorStartsWhileAMigrationHoldsItsLock`.
+**Tests.** `TestATableThatWasUnloggedBetweenTwoLooksIsABreak`, `TestATableThatMayHaveUnreadRowsIsABreakAndUpkeepIsNone`, `TestARowIsReadOnlyAfterALookAtWhatItsTransactionChanged` and `TestAConnectorStartsWhileAMigrationHoldsItsLock`.

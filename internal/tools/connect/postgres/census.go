@@ -24,6 +24,8 @@ type census struct {
 type member struct {
 	// Named is the transaction that gave it its name, schema and owner, and Attached the one that made it a partition, or 0.
 	Named, Attached uint32
+	// Written changes whenever the table may have been unlogged for a while.
+	Written uint32
 	// Native says that its creation did both, and Rewritten that it has another file since, as after a time of being unlogged.
 	Native, Rewritten bool
 }
@@ -33,6 +35,14 @@ func withPartitions(roots string) string {
 	return `ids (id) AS (` + roots + ` UNION SELECT inhrelid FROM ids JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid AND relispartition),
 		tree AS (SELECT c.* FROM ids JOIN pg_class c ON c.oid = id) `
 }
+
+// written selects member.Written for a row of tree. PostgreSQL keeps a listed table logged, and gives any other a new file and a new TOAST table when it
+// becomes logged again. VACUUM FULL and CLUSTER keep the TOAST table, so only for a table with none can they not be told from that.
+const written = `CASE WHEN relfilenode IN (0, tree.oid) OR EXISTS (SELECT FROM pg_publication_rel JOIN publication p ON prpubid = p.oid WHERE prrelid = tree.oid) THEN 0
+	WHEN reltoastrelid = 0 THEN relfilenode::int8
+	WHEN EXISTS (SELECT FROM pg_depend a, pg_depend b WHERE (a.classid, a.objid, a.deptype) = ('pg_class'::regclass, reltoastrelid, 'i')
+		AND (b.classid, b.objid, b.deptype) = ('pg_type'::regclass, reltype, 'i') AND a.xmin = b.xmin) THEN 0
+	ELSE reltoastrelid::int8 END`
 
 // published defines publication, which is the one named $1, and tree and members, which have its tables.
 func (db *server) published() string {
@@ -46,7 +56,8 @@ func (db *server) published() string {
 			UNION SELECT c.oid FROM pg_class c, publication WHERE (SELECT puballtables OR schemas <> '{}' FROM publication)
 			AND c.oid >= `+firstUserOID+` AND relkind IN ('r', 'p') AND relpersistence = 'p' AND (puballtables OR relnamespace = ANY (schemas))`) + `,
 		members AS (SELECT tree.*, (SELECT xmin FROM pg_type WHERE oid = reltype)::text::int8 AS named,
-			coalesce((SELECT xmin FROM pg_inherits WHERE inhrelid = tree.oid AND relispartition)::text::int8, 0) AS attached FROM tree WHERE relpersistence = 'p') `
+			coalesce((SELECT xmin FROM pg_inherits WHERE inhrelid = tree.oid AND relispartition)::text::int8, 0) AS attached, ` + written + ` AS written
+			FROM tree WHERE relpersistence = 'p') `
 }
 
 // settingsAndDigest selects those of a census.
@@ -56,7 +67,7 @@ func (db *server) settingsAndDigest() (settings, digest string) {
 		schemas = ", ARRAY(SELECT oid FROM pg_publication_namespace WHERE pnpubid = p.oid ORDER BY 1)"
 	}
 	settings = `coalesce((SELECT concat_ws(' ', p.oid, altered, ARRAY(SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid ORDER BY 1)` + schemas + `) FROM publication p), '')`
-	return settings, `concat_ws(' ', hashtextextended(` + settings + `, 0), (SELECT sum(hashtextextended(concat_ws(' ', oid, named, attached), 0)) FROM members))`
+	return settings, `concat_ws(' ', hashtextextended(` + settings + `, 0), (SELECT sum(hashtextextended(concat_ws(' ', oid, named, attached, written), 0)) FROM members))`
 }
 
 // takeCensus tells a table's creation by the row in pg_depend that ties its type to it, which never changes.
@@ -64,7 +75,7 @@ func (db *server) settingsAndDigest() (settings, digest string) {
 func (db *server) takeCensus(ctx context.Context, publication string) (c census, err error) {
 	settings, digest := db.settingsAndDigest()
 	err = db.ask(ctx, db.published()+`SELECT `+settings+`, `+digest+`, (SELECT coalesce(json_object_agg(m.oid, json_build_object(
-		'Named', named, 'Attached', attached, 'Rewritten', relfilenode NOT IN (0, m.oid), 'Native', EXISTS (
+		'Named', named, 'Attached', attached, 'Written', written, 'Rewritten', relfilenode NOT IN (0, m.oid), 'Native', EXISTS (
 			SELECT FROM pg_depend d, pg_type t WHERE classid = 'pg_type'::regclass AND objid = reltype AND deptype = 'i' AND t.oid = reltype AND t.xmin = d.xmin AND t.cmin = d.cmin
 			AND (attached = 0 OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = m.oid AND attnum > 0 AND a.xmin = d.xmin AND a.cmin = d.cmin))))), '{}') FROM members m)`,
 		[]any{publication}, &c.settings, &c.digest, &c.tables)
@@ -76,8 +87,8 @@ func (c census) summary() string {
 	sum := xxhash.New()
 	_, _ = sum.WriteString(c.settings) // which can't fail
 	for _, oid := range slices.Sorted(maps.Keys(c.tables)) {
-		if t := c.tables[oid]; !t.Native {
-			fmt.Fprintln(sum, oid, t.Named, t.Attached)
+		if t := c.tables[oid]; !t.Native || t.Written != 0 {
+			fmt.Fprintln(sum, oid, t.Named, t.Attached, t.Written)
 		}
 	}
 	return fmt.Sprintf("%016x", sum.Sum64())
@@ -87,7 +98,7 @@ func (c census) summary() string {
 func (c census) suspects(earlier census) (oids []uint32) {
 	for oid, t := range c.tables {
 		was, known := earlier.tables[oid]
-		if !known && (!t.Native || t.Rewritten) || known && (t.Named != was.Named || t.Attached != was.Attached && t.Attached != 0) {
+		if !known && (!t.Native || t.Rewritten) || known && (t.Named != was.Named || t.Written != was.Written || t.Attached != was.Attached && t.Attached != 0) {
 			oids = append(oids, oid)
 		}
 	}

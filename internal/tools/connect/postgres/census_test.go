@@ -1,12 +1,10 @@
 package postgres_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -108,9 +106,24 @@ func TestARowIsReadOnlyAfterALookAtWhatItsTransactionChanged(t *testing.T) {
 
 func TestATableThatWasUnloggedBetweenTwoLooksIsABreak(t *testing.T) {
 	s := startShopWith(t, fmt.Sprintf(partitionedSchema, "ALL TABLES"), orderRules, invoiceTypes)
-	var err error
-	if s.breaksFrom("ALTER TABLE notes SET UNLOGGED; INSERT INTO notes VALUES (1); ALTER TABLE notes SET LOGGED") == 0 {
-		err = errors.New("no break is found")
+	s.take("order", "open")
+	unlogged := func(table, row string) string {
+		return fmt.Sprintf("ALTER TABLE %[1]s SET UNLOGGED; INSERT INTO %[1]s VALUES (%s); ALTER TABLE %[1]s SET LOGGED", table, row)
 	}
-	known.Bug(t, err, "no break is found")
+	for _, step := range []struct {
+		script string
+		breaks bool
+	}{
+		{"VACUUM FULL small", false},
+		{"down VACUUM FULL small", false},
+		{unlogged("notes", "1"), true},
+		{"down " + unlogged("notes", "2"), true},
+		{unlogged("small", "101, 'k', 'open', 1"), true},
+		{"VACUUM FULL small", false},
+		{"down " + unlogged("small", "102, 'k', 'open', 1"), true},
+	} {
+		if n := s.breaksFrom(step.script); (n > 0) != step.breaks {
+			t.Errorf("%v breaks follow %s", n, step.script)
+		}
+	}
 }
