@@ -85,6 +85,24 @@ The period goes by the cluster's size and round trip, on which all nodes agree. 
 
 Acknowledgements had a p99 of 190 ms in every real run. That is `limits.DeferAnswers`, for senders that don't wait, and no verdict waits for it.
 
+### The second real run
+
+The same shape of cluster, on noisier holders, ran the shorter beat with the turns in phase. Each row is one run, and gives the slowest verdict too.
+
+| events/s | | median, p99 and slowest, ms |
+|---|---|---|
+| 55,000 | | **32, 74,** 401 |
+| 56,000 | with a burst at one depot | 27, 62, 189 |
+| 55,000 | three holders are replaced | 37, 95, 415 |
+| 550,000 | | 51, 108, 513 |
+| 550,000 | with the stride of 1,000 nodes | 64, 141, 524 |
+| 550,000 | a holder is cut off and loses power | 52, 142, 1,275 |
+| 550,000 | a zone's eight holders are cut off, and come back | 54, 302, 6,070 |
+| 1,000,000 | for a minute, all carried | 61, 235, 2,595 |
+
+We took the 6 s for hosts that had lost both gateways. But only one host had a queue or a retried event, and it had 3% of its core idle and 40% stolen, before the cut too.
+The search did show a gap in the model. Only a dense node watched its gateways, so where just the homes were dense, that cut delayed verdicts by 1,104, 1,160 and 1,614 ms. A host that is owed an answer now watches too, and they take 274, 286 and 399.
+
 ## A thousand nodes
 
 These have the calm machines, with 42 holders and one reader of all verdicts. The last column is the median holder's share of its core.

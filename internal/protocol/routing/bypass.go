@@ -13,7 +13,8 @@ import (
 const (
 	// A peer that answers pings and nothing else is bypassed for long, since each new try costs a probe.
 	longBypass = 10 * time.Second
-	// A dense node pings its own gateways once both have been quiet for a beat. While neither answers, all homes bypass them for a little longer.
+	// A node that is dense, or has asked through its gateways, pings them once both have been quiet for a beat.
+	// While neither answers, all homes bypass them for a little longer.
 	briefBypass = 500 * time.Millisecond
 )
 
@@ -28,10 +29,18 @@ func (r *Router) doubtGateways(l *link) {
 // watchGateways returns when it is due again.
 func (r *Router) watchGateways() time.Duration {
 	now, own := r.env.Now, r.self.gateways
-	if !r.IsDense() || slices.Contains(own[:], r.self.id) {
+	heardAt, expectedFrom := max(r.link(own[0]).heardAt, r.link(own[1]).heardAt), r.density.began
+	if heardAt > r.askedAt {
+		r.askedAt = 0
+	}
+	if !r.IsDense() {
+		expectedFrom = r.askedAt
+	}
+	if !r.IsDense() && r.askedAt == 0 || slices.Contains(own[:], r.self.id) {
+		r.pingAgainAt = 0
 		return replication.Never
 	}
-	if quietAt := max(r.link(own[0]).heardAt, r.link(own[1]).heardAt, r.density.began) + limits.Beat; now < quietAt {
+	if quietAt := max(heardAt, expectedFrom) + limits.Beat; now < quietAt {
 		r.pingAgainAt = 0
 		return quietAt
 	}

@@ -197,3 +197,37 @@ func TestAWindowFindsCopiesAndFollowsANewProcess(t *testing.T) {
 		}
 	}
 }
+
+// Its frames take the gateways only because the home is dense.
+func TestASparseHostGoesDirectWhenBothItsGatewaysAreLost(t *testing.T) {
+	t.Parallel()
+	random, view := rand.New(rand.NewPCG(1, 3)), &cluster.View{}
+	view.Format = forwardsFrom
+	for i := range 40 {
+		view.Nodes = append(view.Nodes, cluster.Node{ID: cluster.NodeID(i + 1), Addr: strconv.Itoa(i), Holds: i < 12})
+	}
+	m, arrived := &mesh{now: time.Second, frames: map[[2]int]int{}}, false
+	for range view.Nodes {
+		m.add(view, random, func([]byte) { arrived = true })
+	}
+	host, home := m.routers[39], cluster.NodeID(1)
+	for slices.Contains(host.self.gateways[:], home) {
+		home++
+	}
+	host.density.until, host.link(home).denseUntil = 0, time.Hour
+	m.broken = func(_, to int) bool { return slices.Contains(host.self.gateways[:], cluster.NodeID(to+1)) }
+	ask := func() {
+		host.Send(home, codec.Bytes(peerproto.Header{From: host.self.id, To: home}.Append(nil, peerproto.Data), []byte{peerproto.KindLookup}))
+	}
+	m.step(t, ask)
+	for range 100 * time.Millisecond / meshStep {
+		m.step(t, func() {})
+	}
+	if arrived {
+		t.Fatal("the first request did not take the gateways")
+	}
+	m.step(t, ask)
+	if m.step(t, func() {}); !arrived {
+		t.Error("its repeat does not go direct")
+	}
+}
