@@ -9,6 +9,9 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
+// forwardsFrom is the first format whose nodes all know the records of gateways.
+const forwardsFrom = 6
+
 // planes is how many copies of a frame are forwarded. No gateway is in two planes, so no one node or link can hold up both.
 const planes = 2
 
@@ -31,6 +34,23 @@ type overlay struct {
 func (o overlay) stride() time.Duration {
 	const grain = 500 * time.Microsecond // so that few views change it
 	return (time.Duration(o.degree)*frameTime + grain/2).Truncate(grain)
+}
+
+// studyView is due for each new one.
+func (r *Router) studyView() {
+	view, fewest := r.env.View, fewestGateways
+	r.self, r.overlay = r.link(r.env.Self()), overlay{}
+	self := view.Node(r.self.id)
+	if self == nil || !r.env.IsLarge() || view.Format < forwardsFrom {
+		return
+	}
+	if r.density.limit = hostFrames; self.Stores() {
+		r.density.limit = holderFrames
+	}
+	if r.env.ForwardByTurns {
+		fewest = planes
+	}
+	r.overlay = dealGateways(view.Nodes, fewest, func(id cluster.NodeID, ways gateways) { r.link(id).gateways = ways })
 }
 
 // dealGateways gives each of n nodes its gateways. Those are up to 2√n holders, since these are the strong and lasting machines,

@@ -81,7 +81,7 @@ func TestLatenessDoesNotMultiplyBundles(t *testing.T) {
 // dearPackets are those of one-core machines. Holders have other cores too.
 var dearPackets = Costs{Frame: 100 * time.Microsecond, HolderFrame: 30 * time.Microsecond, Event: 50 * time.Microsecond}
 
-// Direct frames would fill every host several times. Where all nodes are that weak, their gateways are full too, and only just keep up.
+// A host sends two bundles in a stride, and direct frames until it is dense. Where all nodes are as weak as the hosts, their gateways are full too, and only just keep up.
 func TestGatewaysCarryWhatDirectFramesCannot(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
@@ -100,8 +100,14 @@ func TestGatewaysCarryWhatDirectFramesCannot(t *testing.T) {
 				Seed: *firstSeed, Nodes: 48, Holders: c.holders, Shards: 192, Rate: c.rate, Life: 300 * ms, For: 300 * ms, Skew: new(0.0),
 				Deferrable: c.deferrable, Costs: costs,
 			})
-			if f.Dense < 24 || frames > 2 || len(f.Latencies) == 0 || f.Latency(0.99) > c.p99 {
+			if f.Dense < 24 || c.holders == 48 && frames > 1.5 || len(f.Latencies) == 0 || f.Latency(0.99) > c.p99 {
 				t.Error("a limit is missed")
+			}
+			const stride = 2 * ms
+			for _, host := range f.Loaded.Nodes[c.holders:] {
+				if bundles := host.ByCause[forBundle]; bundles > 2*uint64(f.Loaded.Length/stride+5) || host.Frames > 3*uint64(f.Loaded.Length/stride) {
+					t.Errorf("a host has sent %d frames, and %d of them are bundles", host.Frames, bundles)
+				}
 			}
 		})
 	}
