@@ -25,3 +25,24 @@ nothing of hijacked connections, so the lane drains its own: an idle one is clos
 
 **Cost.** About 600 lines.
 The [quicker pace](the-slowest-verdicts.md) spent half of the gain.
+
+## After the beat
+
+The goal was then half of `5a0151f3`'s CPU at 33,000 events/s, **and it is missed.** The posts themselves take a seventh of a node's time. Most of the rest is 2,000 iterations a second, each with a sync and nearly four frames.
+Only a longer stride makes those fewer. These are single runs on a busy machine, whose waits are long in any case.
+
+| stride, ms | 0.4 | 1 | 2 | 4 |
+|---|---|---|---|---|
+| nodes' µs an event | 85 | 69 | 57 | 57 |
+| a verdict's median, ms | 11 | 12 | 16 | 24 |
+
+A poster in a closed loop loses throughput in proportion to that wait, so the stride stays at 0.4 ms. We looked for a way to tell such posters from the others, and built none.
+
+| sign | why not |
+|---|---|
+| A connection that stands idle for long has time to spare. | A pool uses its latest connection first, so an open loop's connections are never idle for long either. |
+| The next post comes right after an answer. | One round trip over a network hides that. |
+| The rate falls when the stride is lengthened for a trial. | A small poster in a closed loop does not show in the node's rate, and the homes would have to try at the same time. |
+| A header by which the poster says so. | It would help nobody by default. |
+
+The syncer's bell is now a futex in place of a pipe, which saves two system calls for each sync. Its gain is within the noise.
