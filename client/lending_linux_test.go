@@ -14,6 +14,9 @@ import (
 	"rove.example/rove/internal/verify/streamtest"
 )
 
+// calmGap between events leaves a client slow enough to lend its ring.
+const calmGap = 6 * time.Millisecond
+
 // lending is a client whose own streams and whose borrower lead to different nodes, so that each event shows its way.
 type lending struct {
 	*tested
@@ -66,7 +69,7 @@ func TestACalmClientSendsNothingItself(t *testing.T) {
 		own := l.first.Frames()
 		for range 50 {
 			l.emit("scanned")
-			time.Sleep(4 * time.Millisecond)
+			time.Sleep(calmGap)
 		}
 		l.awaitAnswers()
 		time.Sleep(700 * time.Millisecond) // the borrower now waits for the bell
@@ -78,6 +81,20 @@ func TestACalmClientSendsNothingItself(t *testing.T) {
 		l.awaitLoan()
 	}
 	t.Errorf("it keeps sending frames: %+v", l.Stats())
+}
+
+func TestABusyClientKeepsItsRing(t *testing.T) {
+	l := newLending(t)
+	emitFor := func(length time.Duration) (borrowed int) {
+		before, keys := len(l.borrower.Events()), l.keys
+		for began := time.Now(); time.Since(began) < length; time.Sleep(calmGap) {
+			for l.keys-keys < int(time.Since(began)/time.Millisecond) {
+				l.emit("scanned")
+			}
+		}
+		return len(l.borrower.Events()) - before
+	}
+	eventually(t, "a thousand events a second go on its own stream", func() bool { return emitFor(time.Second/2) == 0 })
 }
 
 func TestALoanEndsWhenItsBorrowerIsLate(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	minCalm, maxCalm = time.Second, 16 * time.Second
 	// A lender looks at its ring at least once in choresEvery while records come.
 	choresEvery = time.Second
+	// A writer of more than busyRate events a second keeps its ring: its wake-ups are a small part of its cost, and its node may need the time.
+	busyRate = 250
 	// Records that are due within one dueSteps of a beat share a mark.
 	dueSteps = 4
 )
@@ -46,6 +48,9 @@ type loan struct {
 	// These belong to the goroutine in Run.
 	calm, since, endedAt time.Duration
 	late                 bool // that is why the last one ended
+	busy                 bool
+	acked                uint64
+	countedAt            time.Duration
 }
 
 // mark says that so many events should have their answers by a time, or else all records before a position.
@@ -101,8 +106,12 @@ func (s *Drainer) lends(atHome, patient bool) bool {
 	if s.config.Borrower == nil {
 		return false
 	}
+	if span := now - l.countedAt; span >= minCalm/2 {
+		acked := s.Progress().Acked
+		l.busy, l.acked, l.countedAt = float64(acked-l.acked) > busyRate*span.Seconds(), acked, now
+	}
 	if !l.lent.Load() {
-		if !atHome || !patient || !s.pace.onBeat.Load() || s.pace.chime.Load() == nil {
+		if l.busy || !atHome || !patient || !s.pace.onBeat.Load() || s.pace.chime.Load() == nil {
 			l.since = now
 		}
 		if now-l.since < max(l.calm, minCalm) || !s.config.Borrower.Ready() || !s.beginLoan(now) {
@@ -120,7 +129,7 @@ func (s *Drainer) lends(atHome, patient bool) bool {
 	s.mu.Lock()
 	urgent := s.settled() < s.wanted || tail-s.ledger.free() > uint64(s.config.Buffer/hurryShare)
 	s.mu.Unlock()
-	if late || many || urgent || s.unread || !atHome || !s.config.Borrower.Ready() {
+	if late || many || urgent || l.busy || s.unread || !atHome || !s.config.Borrower.Ready() {
 		s.recall(late)
 		return false
 	}
