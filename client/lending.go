@@ -56,7 +56,7 @@ func (l *lender) Ready() bool {
 func (l *lender) Lend(prompt bool) {
 	l.lentOn = l.readyOn
 	l.ring.SetLent(true)
-	_, _ = l.lentOn.Write(clientproto.AppendLend(nil, prompt)) // the line's end recalls the ring
+	_, _ = l.lentOn.Write(clientproto.AppendLend(nil, prompt, l.cluster)) // the line's end recalls the ring
 }
 
 func (l *lender) Stored() (ring.Progress, uint64, bool) {

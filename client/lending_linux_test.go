@@ -97,6 +97,23 @@ func TestABusyClientKeepsItsRing(t *testing.T) {
 	eventually(t, "a thousand events a second go on its own stream", func() bool { return emitFor(time.Second/2) == 0 })
 }
 
+func TestARingIsNotLentToAnotherCluster(t *testing.T) {
+	l := newLending(t)
+	l.awaitAnswers()
+	l.stopBorrower()
+	other, own := streamtest.Start(t, 4), len(l.first.Events())
+	other.SetSecret("the secret of some other cluster")
+	other.Drain(t, l.spool)
+	const events = int(4 * time.Second / calmGap) // the next loan is due in 2 s
+	for range events {
+		l.emit("scanned")
+		time.Sleep(calmGap)
+	}
+	if l.awaitAnswers(); len(other.Events()) > 0 || len(l.first.Events())+len(l.second.Events()) < own+events {
+		t.Errorf("the other cluster has %d of %d events", len(other.Events()), events)
+	}
+}
+
 func TestALoanEndsWhenItsBorrowerIsLate(t *testing.T) {
 	l := newLending(t)
 	freezeAt(t, l.borrower, "released")

@@ -26,6 +26,7 @@ type ownRing struct {
 	*Client
 	cursor    ring.Cursor
 	greetings chan struct{} // says that a node was reached
+	cluster   []byte        // of that node
 }
 
 // openRing makes the ring and its drainer, and returns what runs that.
@@ -126,6 +127,7 @@ func (r *ownRing) Tail(found func(uint64)) {
 
 func (r *ownRing) Greeted(g *clientproto.Greeting) {
 	r.node.Store(g.Node)
+	r.cluster = g.Cluster()
 	r.keys.setRetain(g)
 	r.takeSecret(g.Secret)
 	select {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -48,6 +49,12 @@ type Greeting struct {
 	Usual time.Duration
 	// RetainIdle is how long a key must at least be idle to be forgotten, in whole milliseconds. 0 means that the node does not say.
 	RetainIdle time.Duration
+}
+
+// Cluster tells the node's cluster from others, and does not give its secret away.
+func (g *Greeting) Cluster() []byte {
+	sum := sha256.Sum256([]byte("rove cluster " + g.Secret))
+	return sum[:]
 }
 
 // RetainOf is Retain for one entity.

@@ -15,10 +15,12 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/spool/drain"
 	"rove.example/rove/internal/spool/ring"
 )
 
@@ -161,15 +163,16 @@ func (s *session) attach(f *ringFile, add bells) (stop func(), err error) {
 }
 
 // borrow offers to drain the ring of a writer that has a drainer of its own, and does so from its word until the line ends.
-func (a *Agent) borrow(ctx context.Context, f *ringFile, id *ring.Identity, conn net.Conn, route Route, bell bells) {
+// If the writer turns out to send to another cluster, it delivers nothing, sets foreign, and offers no more.
+func (a *Agent) borrow(ctx context.Context, f *ringFile, id *ring.Identity, conn net.Conn, route Route, bell bells, foreign *atomic.Bool) {
 	l, s := &line{conn: conn}, a.newSession(id, nil, a.reporter(id.Process))
 	defer l.close(nil)
 	_, datesEvents := ring.Lead(id.Boot)
-	if _, refusal := route(id); refusal == nil && datesEvents {
+	if _, refusal := route(id); refusal == nil && datesEvents && !foreign.Load() {
 		l.send(clientproto.Borrow, nil)
 	}
 	kind, payload, err := clientproto.ReadLineFrame(conn, nil)
-	if err != nil || kind != clientproto.Lend {
+	if err != nil || kind != clientproto.Lend || len(payload) == 0 {
 		return
 	}
 	h, err := ring.NewFile(f).Header()
@@ -189,9 +192,29 @@ func (a *Agent) borrow(ctx context.Context, f *ringFile, id *ring.Identity, conn
 		defer cancel()
 		_, _ = io.Copy(io.Discard, conn)
 	}()
-	s.borrowed, s.prompt = true, bytes.Equal(payload, []byte{1})
+	s.borrowed, s.prompt = true, payload[0] == 1
+	s.nodes = onlyOf(payload[1:], s.nodes, func() {
+		foreign.Store(true)
+		cancel()
+	})
 	s.line.Store(l)
 	a.deliverFile(ctx, s, h, func() {})
+}
+
+// onlyOf returns nodes whose streams open only if they lead to one cluster. Each that does not calls other.
+func onlyOf(cluster []byte, nodes []drain.Node, other func()) (checked []drain.Node) {
+	for _, node := range nodes {
+		checked = append(checked, drain.Node{Name: node.Name, Dial: func(ctx context.Context) (*clientproto.Conn, error) {
+			conn, err := node.Dial(ctx)
+			if err == nil && !bytes.Equal(conn.Cluster(), cluster) {
+				conn.Close()
+				other()
+				return nil, errors.New("the writer sends to another cluster")
+			}
+			return conn, err
+		}})
+	}
+	return checked
 }
 
 // serveFile drains a ring until it is delivered and removed, or the agent stops.
@@ -199,11 +222,12 @@ func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell bells) e
 	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
 	r := &relay{identity: &h.Identity, route: route}
+	var foreign atomic.Bool
 	serveOwner := func(conn net.Conn) {
 		if h.Address == "" {
 			r.serve(ctx, conn)
 		} else {
-			a.borrow(ctx, f, &h.Identity, conn, route, bell)
+			a.borrow(ctx, f, &h.Identity, conn, route, bell, &foreign)
 		}
 	}
 	if h.OwnDrainer && !f.follow(ctx, serveOwner) {
