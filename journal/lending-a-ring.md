@@ -34,8 +34,33 @@ Lending moves the drainer's work to the node, which had a goroutine, a timer and
 So the node pays about 6 µs an event for the 200 that the program saves. The same visits serve Python, Node.js and Java.
 They are not on the node's loop, and each round has a new goroutine, so a ring that blocks holds the others up for one beat.
 
+## The other libraries
+
+They already left their rings to the node, but their pumps polled it four times a second and woke again for each answer. A pump now skips its poll while the stored progress moves, which takes its wake-ups from 8 a second to 2.
+
+## The result
+
+`go run ./bench/quiet -for 5s -rates 25,100` ran in turn on six cores of their own. These are µs of a program's CPU for an event. The goal is a quarter of [`5a0151f3`'s](libraries-at-low-rates.md), or for Go at 25/s of a lower figure of 153.
+
+| library | events/s | `15269c8c` | with loans and fewer polls | goal |
+|---|---|---|---|---|
+| Go | 25 | 285, 256, 285 | 39, 44, 38 | 38 |
+| | 100 | 80, 86, 94 | 15, 15, 26 | 33 |
+| Python | 25 | 350, 344, 373 | 311, 310, 270 | 147 |
+| | 100 | 164, 222, 244 | 145, 189, 211 | 108 |
+| Node.js | 25 | 200, 190, 192 | 141, 144, 139 | 81 |
+| | 100 | 35, 87, 102 | 36, 69, 38 | 24 |
+| Java | 25 | 403, 349, 207 | 59, 58, 112 | |
+| | 100 | 71, 2,181, 107 | 1,377, 46, 262 | |
+
+Go is at its goal or just above it. Python and Node.js miss theirs, and Java's runs at 100/s are ruled by its compiler.
+The nodes pay for the loans: 248, 235 and 245 µs an event against 225, 206 and 221 with 50 rings at 25/s each, and 86, 83 and 83 against 77, 74 and 73 at 100/s.
+In `client-33k` the load fell from 71, 69 and 66 µs to 37, 38 and 34, and the nodes rose from 45, 43 and 42 to 46, 48 and 48. The largest node grew from 114 MiB to 133. The longest wait in `pause` was 110, 181 and 192 ms before, and 178 in all three runs after.
+
 ## What went wrong
 
+- **Loans lowered `client-full` from 403,000, 408,000 and 403,000 events/s to 330,000, 348,000 and 360,000.** A program above 250 events a second now keeps its ring, since its wake-ups are then a small part of its cost.
+- **A ring was lent to a node of another cluster** that drained the same `ROVE_SPOOL`, and that cluster acknowledged its events. A loan now names its cluster by a digest of the secret, which the borrower checks on each stream.
 - **The first loans began with a flush,** so that the lender had nothing open. A flush takes its node and that node's homes off the beat, and with 60 programs some loan was always beginning. Syncs tripled.
   Now both drainers deliver the open events, and the lender follows the borrower once its own have their answers. That also deleted a state.
 - **Answers that waited for a visit had the time of the beat in them,** which was then up to 40 ms old. The rounds drifted off the beat, and a node had 300 late frames a second. It now tells its rounds the beat directly.

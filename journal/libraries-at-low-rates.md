@@ -17,6 +17,8 @@
 Java's runs were void, since the benchmark then added up living threads, and its compilers' threads end. On a busy machine it later took 310 to 316 µs at 25/s against 1,400 to 3,800, and 101 to 121 at 500/s against 174 to 339.
 At 100/s it took 1,300 to 1,600 against 560 to 850. That is over a second of CPU in one run of 8 s, which we guess is compilation, and did not trace.
 
+[Lending a ring](lending-a-ring.md) later took Go to about 40 µs at 25/s.
+
 ## The bottlenecks
 
 - **Go** wakes its runtime for a timer at each beat, which takes a poll in whole milliseconds, a spinning thread and the system monitor. An event used to leave while the thread that emitted it was still awake.
