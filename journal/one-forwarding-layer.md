@@ -52,6 +52,10 @@ These have the noisy machines and the beat of 40 ms. The last column is the medi
 Where all nodes have one core and hold shards, and a packet takes 100 µs, the gateways are full. Forty-eight such nodes at 100,000 events a second went from 76, 119 to 173, 372, and a hundred from 73, 126 to 176, 543.
 A stride of three times the length gave 105, 179 and 97, 166 before the beat was shortened. No node can see what its network's tunnel costs, so the stride is fixed for holders with several cores.
 
+Two gateways of different planes that die together stop the frames that need both, until the view shows it. The ferry shunned each dead carrier within 22 ms.
+A reader then missed a shard's last verdicts until its renewal, for 1.5 s. Now a second gateway that goes down has all questions repeated, which makes that 0.53 s.
+Skipping a silent gateway would be quicker. We did not build it, since it would multiply the frames just when several gateways lag.
+
 With five holders for 400 hosts the stride was 30 ms, and a key with 400 writers waited 54 ms in place of under 36. So it takes eight holders to forward at all.
 
 ## On real machines

@@ -63,6 +63,28 @@ func (r *Router) watchGateways() time.Duration {
 	return r.pingAgainAt
 }
 
+// noteLostGateways has all questions repeated once two gateways have gone down in a row, since some frames may have met both.
+// A reader would otherwise miss a shard's last verdicts until its next renewal.
+func (r *Router) noteLostGateways() {
+	view, now, second := r.env.View, r.env.Now, false
+	if r.forwardedUntil == 0 || now >= r.forwardedUntil+limits.WatchRenewal {
+		return
+	}
+	for i := range view.Nodes {
+		if n := &view.Nodes[i]; !n.Working() && slices.Contains(r.link(n.ID).gateways[:], n.ID) {
+			second, r.lostAt = r.lostAt != 0 && now-r.lostAt < limits.WatchRenewal, now
+		}
+	}
+	if !second {
+		return
+	}
+	for i := range view.Nodes {
+		if n := &view.Nodes[i]; n.Stores() && n.Working() {
+			r.env.AskAgain(n.ID)
+		}
+	}
+}
+
 func (r *Router) askToBypass(l *link, length time.Duration) {
 	r.bypass(l, length)
 	r.post(l.id, kindDirect, l.id, codec.Uint(r.scratch[:0], length))

@@ -38,6 +38,7 @@ func (o overlay) stride() time.Duration {
 
 // studyView is due for each new one.
 func (r *Router) studyView() {
+	r.noteLostGateways()
 	view, fewest := r.env.View, fewestGateways
 	r.self, r.overlay = r.link(r.env.Self()), overlay{}
 	self := view.Node(r.self.id)
