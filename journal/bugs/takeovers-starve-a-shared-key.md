@@ -12,3 +12,7 @@ Its new commit then did the same to the others. The memory was the simulator's o
 **Cost.** A new leader goes through its inherited entries for each commit, until it has applied them.
 
 **Test.** In `TestTakeoversThatOutpaceTheDisksStarveNoSharedKey` (verify/sim) an event was told to try again without the fix. The seed passed in 8 s with it. This was not shown on real processes.
+
+**It came back in one seed of 40.** A late commit of an old ballot applied the hosts' entries without reaching the end of the log, for which their repeats waited. The next leader no longer found them in its tail, and refused two hosts of three.
+It now also looks at the last 1,024 applied entries, and only for a commit that it would refuse. In 40 seeds the last host's wait fell from a median of 1.6 s and a longest of over 3.5 s to 0.9 and 1.9.
+We first blamed how few former ballots are kept. Keeping 16 times as many gave 1.4 and 2.8 s, and was dropped.

@@ -148,17 +148,14 @@ func (r *Replica) encoded(position int) []byte {
 // InTail reports whether an entry of the tail has a key with this hash.
 func (r *Replica) InTail(key KeyHash) bool { return r.tail.before(len(r.unapplied()), key) >= 0 }
 
-// Logged reports whether an entry of the tail, up to an index, writes a version of a key.
+// Logged reports whether an entry up to an index writes a version of a key. It looks at the tail, and at the last few that are applied.
 func (r *Replica) Logged(key string, version, through uint64) bool {
-	hash := HashKey(key)
-	for i, t := range r.unapplied() {
-		if r.Applied()+uint64(i) >= through {
-			break
-		}
-		if t.key != hash {
+	const appliedLately = 1024
+	for _, encoded := range r.Log.Entries(max(r.Log.Base()+appliedLately, r.Applied())-appliedLately, through) {
+		if keyOf(encoded) != key {
 			continue
 		}
-		if e := r.Entry(i); e.Op == Write && e.Key == key && e.Version() == version {
+		if e := Decode(encoded); e.Op == Write && e.Version() == version {
 			return true
 		}
 	}
