@@ -157,7 +157,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [replicating-a-shard](replicating-a-shard.md) | The first protocol, which committed on all three members. | superseded by [the protocol](../docs/internals/protocol.md) |
 | [committing-on-a-quorum](committing-on-a-quorum.md) | The present protocol, and when a member counts as late. | current |
 | [rounds](rounds.md) | Why each shard keeps its log, and what an iteration sends and logs for all of them. | current |
-| [noisy-machines](noisy-machines.md) | Why members are no more patient where all machines stall. | current |
+| [noisy-machines](noisy-machines.md) | Why members are no more patient where all machines stall, and why homes stayed uneven there. | current |
 | [how-many-acceptors](how-many-acceptors.md) | Why a commit takes any three of five. | current |
 | [commits-across-an-epoch](commits-across-an-epoch.md) | Why a leader that has stepped down still answers commits in flight. | current |
 | [checking-the-log](checking-the-log.md) | What the model of the log has searched, and what it leaves out. | current |
@@ -183,6 +183,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [a-cut-that-spreads](a-cut-that-spreads.md) | Why a zone that is lost link by link delayed verdicts for seconds, and what shortened that. | current |
 | [one-budget-for-the-background](one-budget-for-the-background.md) | Why a cluster collapsed after a death at its peak, and the one budget that ended that. | current |
 | [a-backlog-that-costs-nothing](a-backlog-that-costs-nothing.md) | Where the time goes after a death at the peak, why waiting posts have no goroutines, and why a repair ignores late commits. | current |
+| [a-successor-that-waits](a-successor-that-waits.md) | Why naming successors stopped whole nodes, and what a death at the peak costs without that. | current |
 | [pairs-ask-for-the-third](pairs-ask-for-the-third.md) | How two nodes stop publishing alone with no leader. | current |
 | [review-of-the-shard](review-of-the-shard.md) | Four wrong answers, what the shard no longer needed, and its invariants and scripts. | history |
 

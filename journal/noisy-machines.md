@@ -26,11 +26,21 @@ The first has 10 to 21 takeovers a second, about as on the machines, but sends o
 
 ## The choice
 
-**Nothing was changed.** The limit already follows the slowest of some hundreds of answers, so a takeover comes about once in ten seconds for each holder. It counts once for each of that holder's shards.
+**The takeovers were left as they are.** The limit already follows the slowest of some hundreds of answers, so a takeover comes about once in ten seconds for each holder. It counts once for each of that holder's shards.
 In the model, takeovers and spares take a sixth or more off the p99 for 3% more CPU, and their number does not grow during a run.
 
-The machines had 15,000 epochs in nine minutes, and four runs of a minute in the model had 0, 0, 87 and 174. A takeover begins no epoch, so those came from the control group, probably as it marked holders slow and moved their homes (`control/slow.go`).
-That would also explain the holders with no home. A shard that is being copied to sends every entry to a spare, which may explain the rest of the spares' share. Neither was checked.
+## The epochs and the uneven homes
+
+The machines seemed to have had 15,000 epochs in nine minutes, and we suspected that slow holders were being marked. **That figure counts nothing.** It is the growth of `epochs` in `/v1/cluster`, a sum of the shards' epochs, each of which is the index of the view that began it.
+A fill raises that index by hundreds with no epoch, since each holder's time to copy doubles up to six times. So one holder's brief failure, which gives about 30 shards a new epoch, can add thousands. We can no longer tell how many there were.
+
+Three runs of 400 s in the model, with 42 holders and `-steal 0.15`, had 0, 1 and 15 views, and no node was ever slow in a second's last view. The third had 86 epochs, which added 1,327 to the sum, and one holder had 13 homes for a time. That fits one stall that passed for a failure.
+
+**Among 500 machines, such homes probably never came back.** Any node's failure or return held all rebalancing back for 10 s, and two of the hosts had links that failed now and then. That would leave a holder with none and its backup with 14, as we saw.
+Only nodes that store now count (`TestHomesComeBackThoughAHostKeepsFailing`). A holder that keeps failing still holds it back.
+
+Two more changes came of reading the code. A slow holder's homes all went to its backup, and now spread on from there with no copy, so that none has over half as many again as its share. And slow hosts no longer use up the number of holders that may be slow.
+None of this has run on noisy machines.
 
 ## What went wrong
 
