@@ -159,6 +159,22 @@ func TestFilesAreReadAsPeopleLeaveThem(t *testing.T) {
 	}
 }
 
+// Garbage may or may not pass for more of the packed stream.
+func TestAFileThatIsCutAndHasATailIsAGapOrIsRefused(t *testing.T) {
+	dir := threeHours(t)
+	path := filepath.Join(dir, "2027-01-01T01-00-00Z.1of1.events.jsonl.gz")
+	packed, err := os.ReadFile(path)
+	must(t, err)
+	for _, length := range []int{0, 5, 11, 100, 1000, len(packed) / 2, len(packed) - 9, len(packed) - 1} {
+		must(t, os.WriteFile(path, append(packed[:length:length], "\x1f\x8b\x00\x00torn"...), 0o600))
+		got := outcomesOf(t, dir, time.Time{})
+		whole := got == "map[order satisfied match:1200] <nil>" // only the stream's end is lost
+		if told := strings.Contains(got, "rove.archive inconclusive dropped") || strings.Contains(got, "is damaged"); !told && !whole || strings.Contains(got, "violated") {
+			t.Errorf("cut at %d: %s", length, got)
+		}
+	}
+}
+
 func TestOldHoursMayBeRemoved(t *testing.T) {
 	dir := threeHours(t)
 	for _, end := range []string{"json", "events.jsonl.gz", "in-force.jsonl.gz"} {
