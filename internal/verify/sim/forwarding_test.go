@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -34,12 +35,15 @@ func bundlesAnEvent(f *Figures) float64 {
 
 func TestFramesAreForwardedOnlyWhereTheyAreMany(t *testing.T) {
 	t.Parallel()
+	allHold := func(c *Trial) { c.Nodes, c.Holders, c.Shards, c.Rate, c.For = 36, 36, 144, 36*250, time.Second }
 	for name, c := range map[string]struct {
 		change    func(*Trial)
 		forwarded bool
 	}{
 		"busy hosts":         {func(*Trial) {}, true},
 		"senders that wait":  {func(c *Trial) { c.Deferrable = 0 }, true},
+		"events far apart":   {func(c *Trial) { allHold(c); c.Life = 10 * time.Second }, false},
+		"chains of calls":    {func(c *Trial) { allHold(c); c.Life, c.For = 60*ms, 2*time.Second }, false},
 		"a quiet cluster":    {func(c *Trial) { c.Rate /= 10 }, false},
 		"a few busy holders": {func(c *Trial) { c.Holders, c.Rate = 5, c.Rate/4 }, false},
 		"a small cluster":    {func(c *Trial) { c.Nodes, c.Holders, c.Rate = 9, 9, c.Rate/4 }, false},
@@ -109,6 +113,42 @@ func TestGatewaysCarryWhatDirectFramesCannot(t *testing.T) {
 					t.Errorf("a host has sent %d frames, and %d of them are bundles", host.Frames, bundles)
 				}
 			}
+		})
+	}
+}
+
+// All nodes are as weak as the hosts above. Their gateways are full, so verdicts are late but keep up.
+func TestHoldersWithOneCoreCarryWhatDirectFramesCannot(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	steady := func(rate, deferrable float64) Trial {
+		return Trial{Nodes: 48, Rate: rate, Life: 300 * ms, For: 300 * ms, Skew: new(0.0), Deferrable: deferrable}
+	}
+	for name, c := range map[string]struct {
+		trial     Trial
+		p99       time.Duration
+		maxFrames float64
+	}{
+		"senders that wait": {steady(100_000, 0), 150 * ms, 1.5},
+		"others":            {steady(100_000, 1), 150 * ms, 1.5},
+		"thrice the rate":   {steady(300_000, 1), 400 * ms, 1.5},
+		"a sudden load": {
+			Trial{Nodes: 100, Rate: 100_000, Life: 10 * time.Second, Warmup: 2 * time.Second, For: 400 * ms, Skew: new(0.4), Deferrable: 1, RoundTrip: ms}, 150 * ms, 3,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			trial := c.trial
+			trial.Seed, trial.Holders, trial.Shards, trial.Costs = *firstSeed, trial.Nodes, 4*trial.Nodes, Costs{Frame: dearPackets.Frame, Event: dearPackets.Event}
+			f, frames := runTrial(t, trial)
+			if f.Dense < 24 || frames > c.maxFrames || len(f.Latencies) == 0 || f.Latency(0.99) > 2*time.Second {
+				t.Error("a limit is missed")
+			}
+			var late error
+			if f.Latency(0.99) > c.p99 {
+				late = fmt.Errorf("the p99 is %v", f.Latency(0.99))
+			}
+			known.Bug(t, late, "the p99 is")
 		})
 	}
 }

@@ -106,7 +106,7 @@ func (p *busyPair) takeovers() (sum uint64) {
 func TestBusyNodesFramesDoNotGrowWithTheirPeers(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	for holders, limit := range map[int]time.Duration{16: 15 * ms, 64: 30 * ms} { // where not all homes are gateways, a frame takes a third leg
+	for _, holders := range []int{16, 64} {
 		p := newBusyPair(t, 1, holders)
 		appeals, takeovers := p.host.Core.Stats().Appeals, p.takeovers()
 		p.measure(func() { p.load(500 * ms) })
@@ -115,7 +115,7 @@ func TestBusyNodesFramesDoNotGrowWithTheirPeers(t *testing.T) {
 				t.Errorf("with %d homes, %s has %d frames in place of %d", holders, n.Name, frames, direct)
 			}
 		}
-		if p.worst > limit || p.host.Core.Stats().Appeals != appeals || p.takeovers() != takeovers {
+		if p.worst > 15*ms || p.host.Core.Stats().Appeals != appeals || p.takeovers() != takeovers {
 			t.Errorf("a verdict took %v, and there were %d appeals", p.worst, p.host.Core.Stats().Appeals-appeals)
 		}
 		for _, n := range p.Nodes {
@@ -137,10 +137,12 @@ func TestBusyNodesFramesDoNotGrowWithTheirPeers(t *testing.T) {
 func TestNoGatewayHoldsUpAVerdict(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*Node){
-		"frozen":    func(n *Node) { n.Pause(true) },
-		"dead":      (*Node).PowerOff,
-		"mute":      func(n *Node) { n.Cut(true, false) },
-		"late link": func(n *Node) { n.Sick.Delay = 40 * ms },
+		"frozen":     func(n *Node) { n.Pause(true) },
+		"dead":       (*Node).PowerOff,
+		"mute":       func(n *Node) { n.Cut(true, false) },
+		"deaf":       func(n *Node) { n.Cut(false, true) },
+		"stuttering": func(n *Node) { n.Stutter(50*ms, 100*ms) },
+		"late link":  func(n *Node) { n.Sick.Delay = 40 * ms },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

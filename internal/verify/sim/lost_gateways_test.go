@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 // The load ends before the second is called down, so no later verdict shows the follower that it has missed some.
@@ -21,6 +23,11 @@ func TestVerdictsThatTwoDeadGatewaysLostComeWithTheView(t *testing.T) {
 			if p.awaitAll(); p.worst > 700*ms {
 				t.Errorf("a verdict took %v", p.worst)
 			}
+			var late error
+			if p.worst > 22*ms { // as beside one dead gateway
+				late = fmt.Errorf("a verdict waited %v for the view", p.worst)
+			}
+			known.Bug(t, late, "for the view")
 		})
 	}
 }

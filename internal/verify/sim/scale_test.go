@@ -71,8 +71,12 @@ func TestACutThatSpreadsOverAZoneDelaysNoVerdictByASecond(t *testing.T) {
 func spreadCut(t *testing.T, seed uint64, withLeader bool) {
 	t.Helper()
 	const nodes = 120
+	length := 7 * time.Second
+	if withLeader {
+		length += 2 * time.Second
+	}
 	f, err := Trial{
-		Seed: seed, Nodes: nodes, Holders: nodes, Shards: 256, Rate: 3000, Life: 800 * ms, For: 9 * time.Second, Deferrable: 1, RoundTrip: ms,
+		Seed: seed, Nodes: nodes, Holders: nodes, Shards: 256, Rate: 3000, Life: 800 * ms, For: length, Deferrable: 1, RoundTrip: ms,
 		Costs:    Costs{Frame: 30 * time.Microsecond, KiB: 2 * time.Microsecond, View: 2 * ms},
 		ZoneLoss: ZoneLoss{Over: 5 * time.Second, BothEnds: true, WithLeader: withLeader, For: time.Hour},
 	}.Run()
