@@ -1,6 +1,6 @@
 # Late answers passed after most voters had been paused and then restarted
 
-This is no bug, but the promise did not say when a cluster is down.
+One case is no bug, though the promise did not say so. [Another](#what-the-argument-does-not-cover) is a bug, and is open.
 
 **Seen** twice. A tester had 27 late answers pass after a minority had run alone for 9 s and all nodes had restarted. And about one seed in 4,000 of `TestRandomFaultsPassNoLateAnswer` passed one.
 
@@ -14,11 +14,22 @@ This is no bug, but the promise did not say when a cluster is down.
 | All are killed. One had run on, and returns after the four have served. | `satisfied` |
 
 **Why the last is within the promise.** A paused process writes nothing. So the four start from the same disks, and get the same messages, as if all five had lost power when the pause began. In that run the time must not count.
-No design can tell the two apart without waiting for the fifth machine, and the promises let one machine fail. So a cluster is down while most of its voters are stopped or paused. That time is sure to count only if a node that worked through it is heard first.
+No design can tell the two apart without waiting for the fifth machine, and the promises let one machine fail. So a pause that ends in a restart of most voters is sure to count only if a node that worked through it is heard first.
 
 **The oracle** had counted a paused voter as running. On the build that first showed it, 2 of 10,000 seeds failed. In one, two of three voters were paused for 5 s, and one woke and was killed before it had saved the time.
 In the other, two were paused while the third started. That one was elected by one that had just woken, whose clock could as well have leapt, so the second for which the starter had stood still was left out.
 
-The oracle now leaves such time out of an answer's lateness, but only if a node starts before there is a leader. Its demands on timely answers are as they were. Both seeds then pass.
+The oracle now leaves a pause out of an answer's lateness only if most voters are stopped before there is a leader again. Its demands on timely answers are as they were.
 
 A third failing seed was [a real bug](a-trigger-from-lost-time-gave-more.md), and the new oracle still finds it.
+
+## What the argument does not cover
+
+The oracle and the promise at first excused the pause if any one node started during it, which let the second seed pass. A reader of that change objected: there the paused processes live on, and their clocks have measured the time, so the run is not that of a power cut.
+
+Of 1,500 random scripts in which two of three voters pause and the third restarts, two lost time, 1.0 and 3.1 s. The loss has no bound. The starter hears both before they fall silent, and then stands still.
+One wakes and elects it. The starter takes no time from a clock that has shown a gap, so both others are told to start again. An answer that is 4 s late then passes.
+
+It is open. The starter's own clock has run through the gap, and could confirm that this was no leap. That is untried. It would also count a true outage that a paused process has survived, so it needs care.
+
+**Tests.** `TestTimeWithoutMostVotersCountsUnlessTheyRestartAlone` has six ways for a pause to end in which it counts, and `TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause` the one in which it can't. `TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes` is expected to fail.

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/verify/known"
+)
+
+// pausedVoters has stored a trigger, and then paused all voters but one until its answer is late.
+func pausedVoters(t *testing.T) (s *stage, paused []*Node, awake *Node) {
+	t.Helper()
+	s = raceStage(t)
+	s.ack(s.home, askEvent)
+	for _, n := range s.Nodes[1:] {
+		n.Pause(true)
+	}
+	s.Run(2 * raceWithin)
+	return s, s.Nodes[1:], s.Nodes[0]
+}
+
+func restart(nodes ...*Node) {
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, n := range nodes {
+		n.Start()
+	}
+}
+
+func wake(nodes ...*Node) {
+	for _, n := range nodes {
+		n.Pause(false)
+	}
+}
+
+// answerPassesAt emits the answer a while after a node has begun to work.
+func (s *stage) answerPassesAt(n *Node, after time.Duration) error {
+	s.t.Helper()
+	s.await(time.Minute, "the node works", n.Ready)
+	s.Run(after)
+	s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{n}, answerEvent))
+	return s.lateAnswerPassed()
+}
+
+func TestTimeWithoutMostVotersCountsUnlessTheyRestartAlone(t *testing.T) {
+	for name, resume := range map[string]func(paused []*Node, awake *Node){
+		"they wake":                  func(paused []*Node, _ *Node) { wake(paused...) },
+		"the other restarts":         func(paused []*Node, awake *Node) { restart(awake); wake(paused...) },
+		"one of them restarts":       func(paused []*Node, _ *Node) { restart(paused[0]); wake(paused[1:]...) },
+		"the other dies, one starts": func(paused []*Node, awake *Node) { awake.Kill(); restart(paused[0]); wake(paused[1:]...) },
+		"they restart":               func(paused []*Node, _ *Node) { restart(paused...) },
+		"all restart together":       func(paused []*Node, awake *Node) { restart(append([]*Node{awake}, paused...)...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, paused, awake := pausedVoters(t)
+			resume(paused, awake)
+			if err := s.answerPassesAt(paused[0], 0); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// They can't tell the pause from a power cut. See journal/bugs/time-without-most-voters.md.
+func TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause(t *testing.T) {
+	for after, passes := range map[time.Duration]bool{0: true, raceWithin + promisedSlack: false} {
+		t.Run(after.String(), func(t *testing.T) {
+			s, paused, awake := pausedVoters(t)
+			awake.Kill()
+			restart(paused...)
+			if err := s.answerPassesAt(paused[0], after); passes != (err != nil) {
+				t.Errorf("the answer passes: %v", !passes)
+			}
+		})
+	}
+}
+
+// The leader restarts, and stands still once it hears nobody. The voter that wakes has missed a change, and so elects it and takes its time.
+func TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes(t *testing.T) {
+	t.Parallel()
+	run := func(restarts bool) error {
+		s := newStage(t, 3, 1)
+		s.putRules(raceRules)
+		leader := s.Node(s.Nodes[0].Core.Control().Leader())
+		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader })
+		others[0].Pause(true)
+		s.Run(5 * time.Second)
+		if s.ack(leader, askEvent); restarts {
+			restart(leader)
+		}
+		s.Run(100 * ms)
+		others[1].Pause(true)
+		s.Run(3 * raceWithin)
+		wake(others[0])
+		s.After(2*time.Second, func() { wake(others[1]) })
+		return s.answerPassesAt(leader, 0)
+	}
+	if err := run(false); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, run(true), "has passed")
+}
