@@ -122,6 +122,18 @@ These have the calm machines, with 42 holders and one reader of all verdicts. Th
 
 A few dense holders are the worst state, since all the others then pass their frames on and still have their own direct ones. We first blamed a limit that they had learnt during the fill, but forgetting that changed no figure.
 
+## A hundred processes
+
+These are three alternating runs on 32 quiet cores, of `bench/onemachine --nodes 100 --rate 25000 --live 25000 --warmup 14s client-33k` with `ROVE_SPOOL=off`. Every verdict was right.
+
+| | nodes' µs an event | p99, ms |
+|---|---|---|
+| `5a0151f3` | 484, 487, 469 | 32, 42, 27 |
+| `f446ad81` | 239, 210, 215 | 54, 54, 54 |
+
+**That is 2.3 times less, and the goal of a third is missed.** The gain is that of the beat, rounds and few holders, since at this rate few frames should be forwarded.
+In the model such a cluster takes 2.3 frames and 1.6 wake-ups an event, and forwarding them all gave 2.5 frames. Fewer would take fewer homes, or answers that wait for another frame.
+
 ## The host's limit
 
 - **Wrong:** we began with eight times the idle limit in a large cluster, and the first real run had that. It let a flood swamp five slow holders for good, which two long tests showed only after it had landed. Without it the model's p99 was the same within its noise.
