@@ -37,7 +37,7 @@ makes small cuts, and compares with the true order. In half of its runs it says 
 
 The second test also showed that `Misleads` was too strict: a sure trigger of `unlinked` may be `violated` where further edges would make it `unordered`. It has no match in its true past either way.
 
-Each has since passed 40,000 further seeds. The simulator's programs (`TestRandomProgramsThatLoseTokensGetNoWrongVerdict`) add storms, cut-off machines and killed senders, and allow no wrong verdict at all where every sender answers the roll call.
+Each has since passed 40,000 further seeds. The simulator's programs (`TestRandomProgramsThatLoseTokensGetNoWrongVerdict`) add storms, cut-off machines and killed senders, and allow no wrong verdict at all where every sender [has reached a node](bugs/a-sender-that-no-node-had-heard-of.md) and answers the roll call.
 With a home that takes everyone for heard, 2 of 30 seeds fail. Of the first 200 seeds, one found that a [restarted cluster forgot a node's old disk](roll-call.md).
 
 ## The shop

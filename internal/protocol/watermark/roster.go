@@ -169,7 +169,9 @@ func (n *Node) speakForSenders(w *Word, m Moment) {
 	r := &n.roster
 	if self := m.View.Node(m.Self); self != nil && self.Displaced != r.displaced { // the disk that it had knew other senders
 		r.displaced, r.changed = self.Displaced, true
-		n.hearing.lose(0, m.Now, m.View.Timeouts.Pending)
+		pending := m.View.Timeouts.Pending
+		n.hearing.lose(0, m.Now, pending)
+		n.hearing.lose(m.Now, m.Now+pending, pending) // they may be cut off, and would have been awaited for so long
 	}
 	w.roll = roll{heard: m.Now, wanted: n.hearing.wanted, lost: n.hearing.lost}
 	n.speakForStores(&w.roll)

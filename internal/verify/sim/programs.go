@@ -35,6 +35,17 @@ func (k *knowledge) add(other knowledge) {
 	}
 }
 
+type emission struct {
+	event.ID
+	past   uint64
+	sender *Sender // or nil
+}
+
+// isLost reports whether a killed sender still held it.
+func (e emission) isLost(key string) bool {
+	return e.sender.ended && slices.ContainsFunc(e.sender.held, func(h *heldEvent) bool { return h.Key == key && h.ID == e.ID })
+}
+
 type process struct {
 	*Writer
 	seqs [maxProgramKeys]uint64
@@ -83,7 +94,7 @@ type Programs struct {
 	processes int
 	flows     []*flow
 	queue     []message
-	emitted   [maxProgramKeys]int
+	emitted   map[string][]emission // by key, in the order of their bits
 	unacked   int
 	settled   int
 }
@@ -112,7 +123,7 @@ func (p *Programs) run(seed uint64, log io.Writer) error {
 		return err
 	}
 	w.WatchDisks()
-	p.world = w
+	p.world, p.emitted = w, map[string][]emission{}
 	p.start(nil)
 	for range 900 {
 		w.After(w.Between(0, faultSpan), p.step)
@@ -147,17 +158,38 @@ func (p *Programs) check() {
 		}
 	}
 	for _, v := range all {
-		mayBeWrong := p.lossy && !p.hasSenders && marked[v.Key]
+		mayBeWrong := p.lossy && !p.hasSenders && marked[v.Key] || p.hasSenders && p.lacksOnlyUnknown(v, marked[v.Key])
 		mayDoubt := p.lossy && (!isMark(v) || v.Reason == verdict.Unsure || p.lost[v.Key]) || p.unruly && !isMark(v)
 		if v.Outcome == verdict.Violated && !mayBeWrong || v.Outcome == verdict.Inconclusive && !mayDoubt {
 			w.Failf("wrong verdict, or doubt without a cause: %+v", v)
 		}
 	}
-	for k, n := range p.emitted {
-		if key := fmt.Sprint("k", k); judged[key] != 2*n && !p.lost[key] {
+	for k := range maxProgramKeys {
+		key := fmt.Sprint("k", k)
+		if n := len(p.emitted[key]); judged[key] != 2*n && !p.lost[key] {
 			w.Failf("%s has %d verdicts, and not %d", key, judged[key], 2*n)
 		}
 	}
+}
+
+// lacksOnlyUnknown reports whether a total settled without an event whose sender no node had yet heard of, and without none that a known sender lost.
+// If such an event came after all, it must have marked the key. See journal/bugs/a-sender-that-no-node-had-heard-of.md.
+func (p *Programs) lacksOnlyUnknown(v verdict.Verdict, marked bool) (lacks bool) {
+	if !v.Settled || v.Rule != "exact" {
+		return false
+	}
+	all := p.emitted[v.Key]
+	past := all[slices.IndexFunc(all, func(e emission) bool { return e.ID == v.Trigger })].past
+	for i, e := range all {
+		switch {
+		case past>>i&1 == 0:
+		case e.sender.knownAt.Milliseconds() > v.UnixMilli:
+			lacks = lacks || marked || e.isLost(v.Key)
+		case e.isLost(v.Key):
+			return false
+		}
+	}
+	return lacks
 }
 
 // start adds a flow, in a new process or beside another.
@@ -257,17 +289,18 @@ func (p *Programs) emit(f *flow) {
 		keys, eventsOfKey = maxProgramKeys, 3
 	}
 	k := p.world.Rand.IntN(keys)
-	if p.emitted[k] == eventsOfKey {
+	key := fmt.Sprint("k", k)
+	if len(p.emitted[key]) == eventsOfKey {
 		return
 	}
-	key, bit, past := fmt.Sprint("k", k), uint64(1)<<p.emitted[k], f.knows[k]|f.process.last[k]
+	bit, past := uint64(1)<<len(p.emitted[key]), f.knows[k]|f.process.last[k]
 	f.process.seqs[k]++
 	e := event.Event{
 		Entity: Entity, Key: key, Type: "e", ID: event.ID{Source: f.process.Name, Seq: f.process.seqs[k]},
 		After: slices.Clone(f.view().Clock(Entity, key).Latest), Attrs: fmt.Appendf(nil, `{"bit":%d,"past":%d}`, bit, past),
 	}
 	f.token, f.knows[k], f.process.last[k] = f.token.With(Entity, key, e.ID, 0), past|bit, past|bit
-	p.emitted[k]++
+	p.emitted[key] = append(p.emitted[key], emission{e.ID, past, f.process.sender})
 	if s := f.process.sender; s != nil {
 		s.Emit(e)
 		return

@@ -353,6 +353,36 @@ func TestASenderThatDiesIsReportedThoughNothingIsInDoubt(t *testing.T) {
 	}
 }
 
+// Both die with an event while every node is down. Nothing shows that the one which began in that time has ever run.
+func TestOnlyASenderThatHasReachedANodeIsMissedAfterAnOutage(t *testing.T) {
+	for beganBefore, want := range map[bool]cluster.Hearing{true: cluster.NeverHeard, false: cluster.AllHeard} {
+		t.Run(fmt.Sprint("it began before: ", beganBefore), func(t *testing.T) {
+			s := raceStage(t)
+			var sender *Sender
+			if beganBefore {
+				sender = s.NewSender("shop.1", s.witness)
+			}
+			s.Run(time.Second)
+			for _, n := range s.Nodes {
+				n.PowerOff()
+			}
+			if s.Run(time.Second); !beganBefore {
+				sender = s.NewSender("shop.1", s.AnyReady())
+			}
+			sender.Emit(causeEvent)
+			s.Run(time.Second)
+			sender.Kill()
+			for _, n := range s.Nodes {
+				n.Start()
+			}
+			s.await(time.Minute, "the cluster is healthy", s.Healthy)
+			if s.wantHearing(want, Timeouts.Pending+5*time.Second); (sender.knownAt != never) != beganBefore {
+				t.Errorf("it first reached a node at %v", sender.knownAt)
+			}
+		})
+	}
+}
+
 // Each lives for less than a round, and none ever answers a roll.
 func TestShortLivedSendersDoNotKeepAllFromBeingHeard(t *testing.T) {
 	s := raceStage(t)
@@ -394,6 +424,22 @@ func TestASenderThatIsLostWithItsNodeIsReported(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The disk took the sender's name along. That must not end the wait which the sender would have had.
+func TestNoDoubtSettlesPastACutOffSenderWhoseNodeHasLostItsDisk(t *testing.T) {
+	s, sender := rollStage(t)
+	n := sender.Node()
+	s.Run(2 * time.Second)
+	sender.Cut = true
+	n.PowerOff()
+	n.Disk = Image{}
+	n.Start()
+	s.Run(5 * time.Second)
+	sender.Emit(causeEvent)
+	s.wantHearing(cluster.NeverHeard, Timeouts.Pending+5*time.Second)
+	s.Run(Timeouts.Pending)
+	s.wantHearing(cluster.AllHeard, 2*time.Second)
 }
 
 // A node with no shards can be gone before any tick has sent its will.

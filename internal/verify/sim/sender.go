@@ -27,6 +27,8 @@ type Sender struct {
 	held   []*heldEvent  // in the order of their emits, until they are answered
 	emits  int
 	ended  bool
+	// knownAt is when it first reached a node, or never.
+	knownAt time.Duration
 }
 
 type heldEvent struct {
@@ -66,7 +68,7 @@ func (st *senderStream) say(frame func(core.Roster)) {
 
 // NewSender starts one at a node, which may be nil.
 func (w *World) NewSender(name string, at *Node) *Sender {
-	s := &Sender{Name: name, world: w}
+	s := &Sender{Name: name, world: w, knownAt: never}
 	s.open(at)
 	w.After(senderTick, s.tick)
 	return s
@@ -117,7 +119,7 @@ func (s *Sender) Move(to *Node) { s.open(to) }
 func (s *Sender) open(n *Node) {
 	if n != nil && n.Ready() {
 		st := &senderStream{node: n, process: n.Core}
-		s.stream = st
+		s.stream, s.knownAt = st, min(s.knownAt, s.world.Now)
 		st.say(func(r core.Roster) { r.Opened(s.Name, st) })
 	}
 }
