@@ -27,8 +27,12 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 		}
 		at.source = m.history.find(e.Source) // there may have been a cut
 	}
-	if typ := m.rules.Type(e.Type); typ == nil || !typ.Timed || e.Replayed {
+	typ := m.rules.Type(e.Type)
+	if typ == nil || !typ.Timed || e.Replayed {
 		return
+	}
+	if m.HasCut() && m.isOld(at) {
+		m.doubtLate(typ, e.Emitted)
 	}
 	if at.source == none || m.history.lapsesOf(at.source).has(at.seq) { // it is retired, or has lapsed
 		return
@@ -41,6 +45,29 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 		m.countAgain(at, e.Emitted)
 	} else if e.Emitted+leastEarly < m.waiting.waiters[i].emitted {
 		m.commit(codec.Uint(appendPlace(m.begin(tagEarlier), at), e.Emitted))
+	}
+}
+
+// isOld reports whether a cut has taken an event that has arrived, or the step that has its past.
+func (m *Monitor) isOld(at place) bool {
+	if at.source == none {
+		return true
+	}
+	step := int(m.history.stepAt(at))
+	return m.history.isReady(at) && step > 0 && step < m.old.Steps()
+}
+
+// doubtLate is for such an event, which can't be judged again. An instance that only this try may be in time for must not be called overdue.
+func (m *Monitor) doubtLate(typ *rules.Type, emitted time.Duration) {
+	for in := range m.instances.Open() {
+		m.work.Visit(1)
+		rule, cutoff := in.Rule(), min(in.Cutoff(), in.Due())
+		awaits := func(role *rules.Role) bool {
+			return role.Rule.Index == rule.Index && (role.Use == rules.AsAwaited || isCounted(role))
+		}
+		if in.Trigger() != none && cutoff < m.current.now && !isLate(emitted, cutoff) && !m.old.Doubts(rule, in.Trigger()) && slices.ContainsFunc(typ.Roles, awaits) {
+			m.doubtTrigger(rule, in.Trigger())
+		}
 	}
 }
 

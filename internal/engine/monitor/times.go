@@ -50,7 +50,10 @@ func (m *Monitor) noteLate(f int, emitted time.Duration) {
 }
 
 // compactInstances keeps the late facts that missed the earliest cutoff, or whose triggers may be yet to come.
+// While a backdated trigger may wait, it keeps all, since a fact with no time would count from when that was read.
 func (m *Monitor) compactInstances() {
-	earliest := m.instances.EarliestCutoff()
-	m.log = m.instances.Compact(m.log, func(l instance.Late) bool { return isLate(l.Emitted, earliest) || m.answersBacklog(m.typeOf(l.Fact)) })
+	earliest, all := m.instances.EarliestCutoff(), m.instances.Count() > 0 && m.instances.WallClock() != 0
+	m.log = m.instances.Compact(m.log, func(l instance.Late) bool {
+		return all || isLate(l.Emitted, earliest) || m.answersBacklog(m.typeOf(l.Fact))
+	})
 }
