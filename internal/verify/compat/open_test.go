@@ -39,7 +39,7 @@ func TestEveryFixtureOpens(t *testing.T) {
 			f.checkInFlight()
 			f.checkGoesOn(c, "old-", nil)
 			f.checkGoesOn(c, "new-", outcomes{"inspected": verdict.Violated})
-			f.checkLabels(c.Abridged, fixture.Name() == "fd5eef8")
+			f.checkLabels(c.Abridged)
 			f.checkLongNames(c.Pieced)
 			f.checkFilter()
 			if c.Format >= 2 {
@@ -305,11 +305,8 @@ func (f fleet) checkLongNames(key string) {
 }
 
 // checkLabels compares new events with whole and with abridged values.
-func (f fleet) checkLabels(key string, rounded bool) {
+func (f fleet) checkLabels(key string) {
 	want := map[int]verdict.Outcome{1: verdict.Satisfied, labels - 1: verdict.Violated, labels: verdict.Satisfied, labels + 1: verdict.Violated}
-	if rounded {
-		want[labels] = verdict.Inconclusive
-	}
 	for n := range want {
 		f.send(1, line(key, "read", fmt.Sprint(n), 1, fmt.Sprintf(`"printer":%d`, labels), label(n)+`,"least":50000`))
 	}
