@@ -1,6 +1,6 @@
 # Late answers passed after most voters had been paused and then restarted
 
-One case is no bug, though the promise did not say so. [Another](#what-the-argument-does-not-cover) is a bug, and is open.
+One case is no bug, though the promise did not say so. [Another](#what-the-argument-does-not-cover) was a bug.
 
 **Seen** twice. A tester had 27 late answers pass after a minority had run alone for 9 s and all nodes had restarted. And about one seed in 4,000 of `TestRandomFaultsPassNoLateAnswer` passed one.
 
@@ -30,6 +30,7 @@ The oracle and the promise at first excused the pause if any one node started du
 Of 1,500 random scripts in which two of three voters pause and the third restarts, two lost time, 1.0 and 3.1 s. The loss has no bound. The starter hears both before they fall silent, and then stands still.
 One wakes and elects it. The starter takes no time from a clock that has shown a gap, so both others are told to start again. An answer that is 4 s late then passes.
 
-It is open. The starter's own clock has run through the gap, and could confirm that this was no leap. That is untried. It would also count a true outage that a paused process has survived, so it needs care.
+**Fix.** A starter remembers how long it has stood still while it ran. Once it hears a process whose clock has shown a gap, it counts that time, up to that process's own. A leap can thus add no more than the starter's clock has measured.
+If a paused process survives the others' power cut, the time for which a starter waited for them now counts too, as it already did beside a process that worked on. That can give an `overdue`, and never a pass.
 
-**Tests.** `TestTimeWithoutMostVotersCountsUnlessTheyRestartAlone` has six ways for a pause to end in which it counts, and `TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause` the one in which it can't. `TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes` is expected to fail.
+**Tests.** `TestTimeWithoutMostVotersCountsUnlessTheyRestartAlone` has six ways for a pause to end in which it counts, and `TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause` the one in which it can't. `TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes` has the bug.

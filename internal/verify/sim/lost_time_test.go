@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // pausedVoters has stored a trigger, and then paused all voters but one until its answer is late.
@@ -77,7 +75,7 @@ func TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause(t *testing.T) {
 	}
 }
 
-// The leader restarts, and stands still once it hears nobody. The voter that wakes has missed a change, and so elects it and takes its time.
+// The leader restarts, and stands still once it hears nobody. The voter that wakes has missed a change, and so elects it.
 func TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes(t *testing.T) {
 	t.Parallel()
 	run := func(restarts bool) error {
@@ -97,8 +95,9 @@ func TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes(t *testi
 		s.After(2*time.Second, func() { wake(others[1]) })
 		return s.answerPassesAt(leader, 0)
 	}
-	if err := run(false); err != nil {
-		t.Fatal(err)
+	for _, restarts := range []bool{false, true} {
+		if err := run(restarts); err != nil {
+			t.Errorf("with a restart: %v: %v", restarts, err)
+		}
 	}
-	known.Bug(t, run(true), "has passed")
 }
