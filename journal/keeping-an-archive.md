@@ -46,7 +46,7 @@ So nodes log every answer. That is the one addition to the path of events: a fur
 One summary for each hour has the files' lengths and all cursors, and is replaced after the files are synced. So a kill and a full disk have one remedy, which is to cut back to the last summary. A reader needs nothing else to find a missing hour or a short file.
 Lines of progress among the events would have served too, but every other tool would have had to skip them.
 
-Repeats are known by a hash of 128 bits, for the last two to four million lines. With 64 bits, an archiver at 100,000 events/s would lose an event to a collision about once in a year or two. Knowing all repeats would take an index of a day's events.
+Repeats are known by a hash of 96 bits and their [earliest time](bugs/archive-repeat-read-first.md), for the last two to four million lines. With 64 bits, an archiver at 100,000 events/s would lose an event to a collision about once in a year or two. Knowing all repeats would take an index of a day's events.
 
 Compression was measured on 357,870 events of the Kestrel workload, of 711 bytes a line, in CPU time on a shared machine, once each.
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/tools/archive"
@@ -10,7 +11,7 @@ import (
 
 // ArchiveCmd is `rove archive`.
 type ArchiveCmd struct {
-	Dir     string       `arg:"" type:"path" help:"Where the files go."`
+	Dir     string       `arg:"" help:"Where the files go."`
 	Entity  string       `help:"Keep only this entity's events and verdicts."`
 	Part    cluster.Part `placeholder:"I/N" help:"Keep only this share of the keys, so that several archivers can divide the work."`
 	Metrics string       `env:"ROVE_ARCHIVE_METRICS" placeholder:"HOST:PORT" help:"Serve /metrics here."`
@@ -27,6 +28,9 @@ func (*ArchiveCmd) Help() string {
 
 // Run archives until ctx ends.
 func (c *ArchiveCmd) Run(ctx context.Context, out *Output) error {
+	if c.Dir == "" {
+		return errors.New("the directory's name is empty")
+	}
 	client, err := c.Client()
 	if err != nil {
 		return err

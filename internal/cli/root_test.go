@@ -65,3 +65,12 @@ func TestByteSize(t *testing.T) {
 		}
 	}
 }
+
+// An unset variable must not put raw events in the working directory.
+func TestAnArchiveNeedsADirectory(t *testing.T) {
+	var stdout, stderr bytes.Buffer
+	code := Main(t.Context(), []string{"archive", "", "--url", "ftp://x"}, NewOutput(nil, &stdout, &stderr))
+	if code != ExitFailure || !strings.Contains(stderr.String(), "name is empty") {
+		t.Errorf("exit %d, errors %q", code, &stderr)
+	}
+}

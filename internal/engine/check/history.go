@@ -18,13 +18,8 @@ import (
 
 // A key's history is judged as a cluster would have: by the times at which its events arrived, with timeouts that run out in between.
 
-// Events of these types stand in a history for what the cluster knew beside the events.
-const (
-	// SuspectedType says that a client may have dropped an event of the key.
-	SuspectedType = "\x00suspected"
-	// UnsettledType says that a doubt did not settle. It comes as long before that verdict as the event's Age.
-	UnsettledType = "\x00unsettled"
-)
+// SuspectedType is that of an event which says that a client may have dropped one of the key's.
+const SuspectedType = "\x00suspected"
 
 const (
 	// windowEvents of a key are held at most, so that the order of generations and the senders' delays are known ahead.
@@ -66,8 +61,7 @@ type History struct {
 	arrivals         []time.Duration
 	heard            []time.Duration
 	begun, undecided bool
-	// unsettledUntil is the end of the time in which doubt does not settle.
-	unsettledUntil time.Duration
+	hindsight        hindsight
 }
 
 // judge is one set's monitor.
@@ -96,7 +90,7 @@ func (h *History) Monitor() *monitor.Monitor { return &h.judges[0].monitor }
 
 // Begin starts a key.
 func (h *History) Begin(entity, key string, c *Coverage) error {
-	h.begun, h.undecided, h.unsettledUntil, h.exposure = false, false, 0, exposure{Coverage: c, pending: h.Timeouts.Pending}
+	h.begun, h.undecided, h.hindsight, h.exposure = false, false, h.hindsight[:0], exposure{Coverage: c, pending: h.Timeouts.Pending}
 	for i, j := range h.judges {
 		j.rules, j.data, j.keySize = [...]*rules.Set{h.Rules, h.Against}[i].Entity(entity), append(j.data[:0], key...), int32(len(key))
 		if j.hash = uint64(i); j.rules == nil {
@@ -153,7 +147,9 @@ func (h *History) foldFirst(count int) error {
 	for i := range count {
 		now := h.arrivals[i]
 		h.expire(min(now, h.exposure.through)-timeoutLag, h.heard[i])
-		if err := h.take(&h.window[i], now); err != nil {
+		if isHindsight(&h.window[i]) {
+			h.hindsight.add(h.window[i:], h.arrivals[i:])
+		} else if err := h.take(&h.window[i], now); err != nil {
 			return err
 		}
 		if len(h.differ) > 0 && !h.isOpen() {
@@ -185,15 +181,12 @@ func (h *History) lookAhead() {
 	}
 	if entity := cmp.Or(h.judges[0].rules, h.judges[len(h.judges)-1].rules); !h.begun {
 		h.begun = true
-		h.exposure.begin(entity, h.window, h.arrivals[0], max(entity.RetainIdle, h.Timeouts.RetainIdle))
+		first := max(slices.IndexFunc(h.window, func(e event.Event) bool { return !isHindsight(&e) }), 0)
+		h.exposure.begin(entity, h.window, h.arrivals[first], max(entity.RetainIdle, h.Timeouts.RetainIdle))
 	}
 }
 
 func (h *History) take(e *event.Event, now time.Duration) error {
-	if e.Type == UnsettledType {
-		h.unsettledUntil = now + e.Age
-		return nil
-	}
 	crossed := h.exposure.admit(e, now)
 	e.Emitted = min(e.Emitted, now)
 	for _, j := range h.judges {
@@ -245,8 +238,11 @@ func (h *History) expire(until, heard time.Duration) {
 				break
 			}
 			hearing := cluster.Heard{Through: heard - 1, Proofs: h.exposure.proofsAt(j.rules.Name, due)}
-			if h.exposure.hasGap(h.exposure.born, due) || due <= h.unsettledUntil && h.settlesAsCluster(j.rules) {
+			switch hindrance := h.hindsight.hindrance(due); {
+			case h.exposure.hasGap(h.exposure.born, due), hindrance == UnsettledType && h.settlesAsCluster(j.rules):
 				hearing.Lost = []cluster.Span{{To: monitor.Forever}}
+			case hindrance == UnheardType && h.settlesAsCluster(j.rules):
+				hearing.Through = 0
 			}
 			h.folder.inHand, last = &j.slot, due
 			m.Hear(hearing)

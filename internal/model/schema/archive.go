@@ -26,6 +26,8 @@ type Roster struct {
 	Cluster  uint64           `json:"cluster,string"`
 	Timeouts cluster.Timeouts `json:"timeouts"`
 	Rules    uint64           `json:"rules_version"`
+	// RulesTag is that of cluster.Settings. It also shows a restore that kept the identity.
+	RulesTag uint64 `json:"rules_tag,string"`
 	// LastNode is the highest id that has been given. They count from 1.
 	LastNode cluster.NodeID `json:"last_node"`
 	Nodes    []RosterNode   `json:"nodes"`

@@ -61,7 +61,8 @@ func (s *Server) getArchiveNodes(*http.Request) (any, error) {
 	if view == nil || standing.Alone {
 		return nil, notReady(standing)
 	}
-	roster := schema.Roster{Family: view.Family(), Cluster: view.Cluster, Timeouts: view.Timeouts, Rules: uint64(len(view.Rules)), LastNode: standing.LastNode}
+	roster := schema.Roster{Family: view.Family(), Cluster: view.Cluster, Timeouts: view.Timeouts, LastNode: standing.LastNode}
+	roster.Rules, roster.RulesTag = uint64(len(view.Rules)), view.RulesTag
 	for i := range view.Nodes {
 		n := &view.Nodes[i]
 		roster.Nodes = append(roster.Nodes, schema.RosterNode{ID: n.ID, Name: n.Name, Working: n.Working(), Incarnation: n.Incarnation, Displaced: n.Displaced})

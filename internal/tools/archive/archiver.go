@@ -48,6 +48,8 @@ type Config struct {
 	every, patience time.Duration
 	// reader tells it from other archivers, and family is that of the cluster at its start.
 	reader, family uint64
+	// stored is the last summary that it has saved, which may have been moved away since.
+	stored *hour
 }
 
 // resume is what the archiver needs to go on from a commit.
@@ -61,7 +63,11 @@ type resume struct {
 	Verdicts   string                   `json:"verdicts"`
 	VerdictsAt time.Time                `json:"verdicts_at,omitzero"`
 	Rules      uint64                   `json:"rules"`
-	Seen       seenPlace                `json:"seen"`
+	RulesTag   uint64                   `json:"rules_tag,omitzero,string"`
+	// RulesAt is the time of the last change. After a restore, versions come again, so it Rereads them all up to a later one.
+	RulesAt time.Time `json:"rules_at,omitzero"`
+	Rereads bool      `json:"rereads,omitzero"`
+	Seen    seenPlace `json:"seen"`
 }
 
 type meters struct {
@@ -144,11 +150,13 @@ func (c *Config) reach(ctx context.Context) error {
 }
 
 func (c *Config) runOnce(stop context.Context, m meters) error {
-	w, err := openWriter(c.Dir, hour{Family: c.family, Part: c.Part, Entity: c.Entity}, time.Now())
+	w, err := openWriter(c.Dir, cmp.Or(c.stored, &hour{Family: c.family, Part: c.Part, Entity: c.Entity}), time.Now())
+	if w != nil {
+		defer func() { c.stored = cmp.Or(w.close(), c.stored) }()
+	}
 	if err != nil {
 		return err
 	}
-	defer w.closeFiles()
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	a := &archiver{
 		writer: w, config: c, cluster: c.Cluster, every: c.every, patience: c.patience, meters: m, ctx: ctx,
@@ -262,6 +270,9 @@ func (a *archiver) askChanges() {
 			if a.asksChanges = false; err != nil {
 				return a.failed("rules not read", err)
 			}
+			if a.Resume.Rules != after { // there has been a restore since
+				return nil
+			}
 			return a.takeChanges(&log)
 		}
 	})
@@ -269,8 +280,10 @@ func (a *archiver) askChanges() {
 
 // takeChanges leaves the changes to the first part, so that an archive has each once.
 func (a *archiver) takeChanges(log *schema.RulesLog) error {
+	s := &a.Resume
 	for _, change := range log.Changes {
-		if a.Resume.Rules = change.Version; a.Part.Index == 0 {
+		s.Rereads = s.Rereads && !change.Time.After(s.RulesAt)
+		if s.Rules, s.RulesAt = change.Version, later(s.RulesAt, change.Time); a.Part.Index == 0 && !s.Rereads {
 			if err := a.write(changes, lineOf(change)); err != nil {
 				return err
 			}

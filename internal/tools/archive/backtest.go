@@ -18,6 +18,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/check"
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
@@ -56,7 +57,7 @@ type Backtest struct {
 // Progress says what the run is doing, and how much of that it has done.
 func (b *Backtest) Progress() (step string, percent int64) {
 	if b.sorted.Load() {
-		return "judging", 100 * b.judged.Load() / max(b.Events.Load(), 1)
+		return "judging", min(100*b.judged.Load()/max(b.Events.Load(), 1), 100)
 	}
 	return "reading", 100 * b.bytesRead.Load() / max(b.bytes.Load(), 1)
 }
@@ -81,7 +82,7 @@ func (b *Backtest) run(ctx context.Context, a *Archive, newJudge func(context.Co
 	var jobs []job
 	for i, p := range a.parts {
 		for _, h := range p.hours {
-			for _, s := range []stream{events, verdicts}[:1+min(h.Marks, 1)] {
+			for _, s := range []stream{events, repeats, verdicts}[:2+min(h.Marks, 1)] {
 				for _, piece := range h.sections(s) {
 					jobs = append(jobs, job{piece, i, h, s})
 					b.bytes.Add(piece.to - piece.from)
@@ -193,13 +194,15 @@ type jobReader struct {
 func (r *jobReader) read(ctx context.Context, j job, number int) error {
 	var a arrival
 	var taken, unruled int64
-	defer func() { r.Events.Add(taken); r.Unruled.Add(unruled) }()
+	if j.stream != repeats {
+		defer func() { r.Events.Add(taken); r.Unruled.Add(unruled) }()
+	}
 	place := uint64(number) << 36
 	err := j.read(&r.bytesRead, func(line []byte) (err error) {
 		if place++; place%1024 == 0 && ctx.Err() != nil {
 			r.failure = ctx.Err()
 		}
-		if j.stream == events {
+		if j.stream != verdicts {
 			err = r.parser.parse(line, &a)
 		} else {
 			err = r.parseMark(line, &a)
@@ -243,9 +246,16 @@ func (r *jobReader) parseMark(line []byte, a *arrival) error {
 		if r.Against == nil && r.only == "" && !a.at.Before(r.Since) {
 			r.report(&v, nil)
 		}
-	case v.Reason == verdict.Unsure:
+	case v.Settled || v.Reason == verdict.Unsure:
 		a.Entity, a.Key, a.Type, a.Age = v.Entity, v.Key, check.UnsettledType, 2*r.Timeouts.Pending
-		a.at = a.at.Add(-a.Age)
+		if a.at = a.at.Add(-a.Age); v.Settled {
+			a.Type = check.SettledType
+		} else if strings.Contains(v.Message, monitor.NotAllHeard) {
+			a.Type = check.UnheardType
+		}
+		if v.Trigger.Seq > 0 && !v.Settled {
+			a.After = []event.ID{v.Trigger}
+		}
 	default:
 		a.Entity, a.Key, a.Type = v.Entity, v.Key, check.SuspectedType
 	}

@@ -29,7 +29,7 @@ type recording struct {
 }
 
 func newRecording(t *testing.T, dir string, part cluster.Part) *recording {
-	w, err := openWriter(dir, hour{Family: 7, Part: part}, dawn)
+	w, err := openWriter(dir, &hour{Family: 7, Part: part}, dawn)
 	must(t, err)
 	t.Cleanup(w.closeFiles)
 	w.Timeouts = cluster.Timeouts{Pending: 30 * time.Second, RetainIdle: 720 * time.Hour}
@@ -230,14 +230,14 @@ func TestRepeatsAreKnownForAGenerationAcrossRestarts(t *testing.T) {
 		must(t, err)
 		s.most = 3
 		for earlier := max(next-3, 0); earlier <= next; earlier++ {
-			if s.add(identity{byte(earlier)}) != (earlier == next) {
+			if isNew, _ := s.add(identity{byte(earlier)}, dawn); isNew != (earlier == next) {
 				t.Fatalf("at %d, %d is taken wrongly", next, earlier)
 			}
 		}
 		must(t, s.sync())
 		s.tidy()
 		committed := at
-		s.add(identity{byte(next + 1)}) // which no commit counts
+		s.add(identity{byte(next + 1)}, dawn) // which no commit counts
 		must(t, s.sync())
 		at = committed
 	}

@@ -29,6 +29,7 @@ type stream string
 
 const (
 	events   stream = "events"
+	repeats  stream = "repeats" // earlier arrivals of events that had been written already
 	verdicts stream = "verdicts"
 	changes  stream = "rules"
 	inForce  stream = "in-force" // the rules at the hour's start, and after each change

@@ -83,5 +83,5 @@ func (p *lineParser) parse(line []byte, a *arrival) error {
 
 // isMark reports whether a verdict may rest on something that the cluster knew beside the events.
 func isMark(v *verdict.Verdict) bool {
-	return v.Reason == verdict.Unsure || v.Entity == event.ProcessEntity || v.Rule == verdict.Monitor && v.Message == monitor.SuspectedMessage
+	return v.Settled || v.Reason == verdict.Unsure || v.Entity == event.ProcessEntity || v.Rule == verdict.Monitor && v.Message == monitor.SuspectedMessage
 }

@@ -42,10 +42,13 @@ func (a *archiver) takeRoster(r *schema.Roster, at time.Time) error {
 	switch {
 	case r.Family != a.Family:
 		return fmt.Errorf("%s has the archive of another cluster: use another directory", a.dir)
-	case r.Cluster != s.Cluster && r.Cluster != r.Family:
+	case r.Cluster != s.Cluster && r.Cluster != r.Family, r.RulesTag != s.RulesTag && r.RulesTag != 0:
 		a.lose(events, a.Through, at, "the cluster was restored or recovered")
-		s.Rules = min(s.Rules, r.Rules)
+		s.Rules, s.RulesTag, s.Rereads = 0, r.RulesTag, true
 	case r.LastNode < s.LastNode: // from a node that is behind
+		a.warning.Do(func() {
+			a.config.Log.Warn("the cluster knows fewer nodes than before: if its disks were put back, run `rove recover --restored`")
+		})
 		return nil
 	}
 	listed, joined := map[cluster.NodeID]bool{}, cluster.NodeID(0)
@@ -168,7 +171,7 @@ func decodePage(answer *schema.TracePage, node string, sent, received time.Time)
 		name = nameOf(codec.Fixed64(codec.Bool(append(name[:0], 0), e.Dropped), e.Digest), &e.Event)
 		binary.LittleEndian.PutUint64(e.id[:8], xxhash.Sum64(name))
 		name[0] = 1
-		binary.LittleEndian.PutUint64(e.id[8:], xxhash.Sum64(name))
+		binary.LittleEndian.PutUint32(e.id[8:], uint32(xxhash.Sum64(name)))
 		p.entries = append(p.entries, e)
 	}
 	return p
@@ -189,15 +192,7 @@ func (a *archiver) takePage(id cluster.NodeID, n *node, p *page) error {
 		a.lose(events, from, p.time(p.LostTo), "the node "+n.Name+" crashed, or its trace log no longer had them")
 	}
 	for i := range p.entries {
-		e := &p.entries[i]
-		ready := &e.arrival
-		if e.Type != event.AnswerType && !a.seen.add(e.id) {
-			continue
-		}
-		if e.Type == event.AnswerType || e.HasReferences() {
-			ready = a.halves.join(ready, e.encoded)
-		}
-		if err := a.writeEvent(ready); err != nil {
+		if err := a.takeEntry(&p.entries[i]); err != nil {
 			return err
 		}
 	}
@@ -210,7 +205,25 @@ func (a *archiver) takePage(id cluster.NodeID, n *node, p *page) error {
 	return nil
 }
 
-func (a *archiver) writeEvent(e *arrival) error {
+// takeEntry keeps an event once. The logs are read in any order, so a repeat may have been taken for the first arrival, which a backtest needs.
+func (a *archiver) takeEntry(e *entry) error {
+	if e.Type == event.AnswerType {
+		return a.writeEvent(a.halves.join(&e.arrival, e.encoded))
+	}
+	switch isNew, isEarlier := a.seen.add(e.id, e.at); {
+	case isNew && e.HasReferences():
+		return a.writeEvent(a.halves.join(&e.arrival, e.encoded))
+	case isNew:
+		return a.writeEvent(&e.arrival)
+	case isEarlier && !e.HasReferences(): // their answer dates the others
+		return a.writeArrival(repeats, &e.arrival)
+	}
+	return nil
+}
+
+func (a *archiver) writeEvent(e *arrival) error { return a.writeArrival(events, e) }
+
+func (a *archiver) writeArrival(s stream, e *arrival) error {
 	if e == nil {
 		return nil
 	}
@@ -219,5 +232,5 @@ func (a *archiver) writeEvent(e *arrival) error {
 	}
 	e.Hint = 0
 	a.Latest, a.line = later(a.Latest, e.at), appendLine(a.line[:0], e)
-	return a.write(events, a.line)
+	return a.write(s, a.line)
 }

@@ -61,12 +61,13 @@ func Open(dir string) (*Archive, error) {
 			a.parts = append(a.parts, byIndex[h.Part.Index])
 		}
 		byIndex[h.Part.Index].add(h)
-		a.timeouts = h.Timeouts
 	}
 	if len(a.parts) < first.Part.Of {
 		cause := fmt.Sprintf("the directory has only %d of the %d parts", len(a.parts), first.Part.Of)
 		a.absent = []Gap{{events, first.Start, later(first.Start, a.Through()), cause}}
 	}
+	slices.SortStableFunc(hours, func(g, h *hour) int { return g.Through.Compare(h.Through) }) // one part's archiver may have stopped before a change
+	a.timeouts = hours[len(hours)-1].Timeouts
 	return a, a.readRules(hours)
 }
 

@@ -54,6 +54,9 @@ func (h *halves) join(a *arrival, encoded []byte) *arrival {
 			if h.bytes -= len(held.Event); isAnswer {
 				a, answer = answer, a
 			}
+			if late := a.at.Sub(answer.at); late > 0 { // this is a repeat, and the event had come by then
+				a.at, a.Age = answer.at, max(a.Age-late, 0)
+			}
 			a.Resolve(&answer.Event)
 			return a
 		}

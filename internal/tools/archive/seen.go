@@ -1,25 +1,34 @@
 package archive
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"rove.example/rove/internal/tools/durable"
 )
 
-// perGeneration lines at least are remembered, and twice as many at most.
-const perGeneration = 1 << 21
+const (
+	// perGeneration lines at least are remembered, and twice as many at most.
+	perGeneration = 1 << 21
+	// A file has each identity, and then its tick.
+	seenBytes = len(identity{}) + 4
+)
 
 // identity tells a repeat from any other event or verdict.
-type identity [16]byte
+type identity [12]byte
 
-// seen has the identities of the latest lines, in two generations with a file each.
+// tick is a time in hundredths of a second, which wraps around after 16 months.
+type tick int32
+
+// seen has the identities of the latest lines with their earliest times, in two generations with a file each.
 type seen struct {
 	path         string
 	at           *seenPlace
-	newer, older map[identity]struct{}
+	newer, older map[identity]tick
 	unsaved      []byte
 	most         int // in a generation
 }
@@ -41,35 +50,35 @@ func openSeen(path string, at *seenPlace) (s *seen, err error) {
 	if s.newer, at.Count, err = s.read(at.Generation, at.Count); err != nil {
 		return nil, err
 	}
-	if err := os.Truncate(s.file(at.Generation), int64(at.Count*len(identity{}))); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Truncate(s.file(at.Generation), int64(at.Count*seenBytes)); !errors.Is(err, fs.ErrNotExist) {
 		return s, err
 	}
 	return s, nil
 }
 
-func (s *seen) read(generation, most int) (ids map[identity]struct{}, count int, err error) {
+func (s *seen) read(generation, most int) (ids map[identity]tick, count int, err error) {
 	text, err := os.ReadFile(s.file(generation))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, err
 	}
-	const size = len(identity{})
-	for ids = make(map[identity]struct{}, len(text)/size); len(text) >= size && count != most; text, count = text[size:], count+1 {
-		ids[identity(text)] = struct{}{}
+	for ids = make(map[identity]tick, len(text)/seenBytes); len(text) >= seenBytes && count != most; text, count = text[seenBytes:], count+1 {
+		ids[identity(text)] = tick(binary.LittleEndian.Uint32(text[len(identity{}):]))
 	}
 	return ids, count, nil
 }
 
-// add reports whether the identity is new.
-func (s *seen) add(id identity) bool {
-	if _, found := s.older[id]; found {
-		return false
+// add reports whether the identity is new, or else has only had later times.
+func (s *seen) add(id identity, at time.Time) (isNew, isEarlier bool) {
+	now := tick(at.UnixMilli() / 10)
+	first, found := s.newer[id]
+	if !found {
+		first, found = s.older[id]
 	}
-	before := len(s.newer)
-	if s.newer[id] = struct{}{}; len(s.newer) == before {
-		return false
+	if found && now-first >= 0 {
+		return false, false
 	}
-	s.unsaved = append(s.unsaved, id[:]...)
-	return true
+	s.newer[id], s.unsaved = now, binary.LittleEndian.AppendUint32(append(s.unsaved, id[:]...), uint32(now))
+	return !found, found
 }
 
 // sync is due before a commit.
@@ -82,7 +91,7 @@ func (s *seen) sync() error {
 		flag = os.O_TRUNC
 	}
 	err := durable.Write(s.file(s.at.Generation), flag, s.unsaved)
-	if s.at.Count, s.unsaved = len(s.newer), s.unsaved[:0]; s.at.Count >= s.most {
+	if s.at.Count, s.unsaved = s.at.Count+len(s.unsaved)/seenBytes, s.unsaved[:0]; s.at.Count >= s.most {
 		clear(s.older)
 		s.older, s.newer, *s.at = s.newer, s.older, seenPlace{Generation: s.at.Generation + 1}
 	}

@@ -19,7 +19,7 @@ type verdictRun struct {
 func (r *verdictRun) add(v *verdict.Verdict, line []byte) {
 	id := v.BinaryID()
 	id[0] ^= byte(v.Outcome) // after a restore, an instance may be judged again
-	if r.lines, r.ids = append(append(r.lines, line...), '\n'), append(r.ids, id); isMark(v) {
+	if r.lines, r.ids = append(append(r.lines, line...), '\n'), append(r.ids, identity(id[:])); isMark(v) {
 		r.marks++
 	}
 }
@@ -67,7 +67,7 @@ func (a *archiver) readVerdicts(query apiclient.Query, run *verdictRun) error {
 
 func (a *archiver) takeVerdicts(run verdictRun, cursor string, at time.Time) error {
 	for line := range bytes.Lines(run.lines) {
-		if a.seen.add(run.ids[0]) {
+		if isNew, _ := a.seen.add(run.ids[0], at); isNew {
 			if err := a.write(verdicts, line); err != nil {
 				return err
 			}

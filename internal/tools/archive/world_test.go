@@ -45,6 +45,8 @@ type world struct {
 	family   uint64
 	nodes    []*machine
 	verdicts []verdict.Verdict
+	puts     []schema.LoggedChange
+	rulesTag uint64
 }
 
 type machine struct {
@@ -56,17 +58,18 @@ type machine struct {
 }
 
 func newWorld(t *testing.T) *world {
-	w, mux := &world{T: t, family: 7}, http.NewServeMux()
+	w, mux := &world{T: t, family: 7, puts: []schema.LoggedChange{{Version: 1, Time: time.Now(), Change: "put", Text: orderRules}}}, http.NewServeMux()
 	mux.HandleFunc(schema.ArchiveNodesPath, w.serveRoster)
 	mux.HandleFunc(schema.ArchiveEventsPath, w.servePage)
 	mux.HandleFunc("/v1/verdicts", w.serveVerdicts)
 	mux.HandleFunc("/v1/verdicts/hold", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc(schema.ArchiveRulesPath, func(out http.ResponseWriter, r *http.Request) {
-		log := schema.RulesLog{InForce: schema.RulesInForce{Version: 1, Sets: map[string]string{"default": orderRules}}}
-		if r.FormValue("after") == "0" {
-			log.Changes = []schema.LoggedChange{{Version: 1, Change: "put"}}
-		}
-		_, _ = out.Write(lineOf(log))
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		after, _ := strconv.Atoi(r.FormValue("after"))
+		last := w.puts[len(w.puts)-1]
+		now := schema.RulesInForce{Version: last.Version, Sets: map[string]string{"default": last.Text}}
+		_, _ = out.Write(lineOf(schema.RulesLog{Changes: w.puts[min(after, len(w.puts)):], InForce: now}))
 	})
 	server := httptest.NewServer(mux)
 	var err error
@@ -84,7 +87,8 @@ func newWorld(t *testing.T) *world {
 func (w *world) serveRoster(out http.ResponseWriter, _ *http.Request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	roster := schema.Roster{Family: w.family, Cluster: w.family, Rules: 1, LastNode: cluster.NodeID(len(w.nodes)), Timeouts: cluster.Timeouts{Pending: time.Second, RetainIdle: time.Hour}}
+	roster := schema.Roster{Family: w.family, Cluster: w.family, LastNode: cluster.NodeID(len(w.nodes)), Timeouts: cluster.Timeouts{Pending: time.Second, RetainIdle: time.Hour}}
+	roster.Rules, roster.RulesTag = uint64(len(w.puts)), w.rulesTag
 	for _, m := range w.nodes {
 		if m.Working = m.log != nil; !m.forgotten {
 			roster.Nodes = append(roster.Nodes, m.RosterNode)
@@ -100,6 +104,10 @@ func (w *world) servePage(out http.ResponseWriter, r *http.Request) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if int(call.Node) > len(w.nodes) {
+		_, _ = out.Write((&schema.TracePage{Failure: "no such node"}).Encode())
+		return
+	}
 	m, page := w.nodes[call.Node-1], schema.TracePage{Failure: "no answer"}
 	if m.log != nil && !m.cutOff {
 		var err error

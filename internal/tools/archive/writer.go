@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type writer struct {
 	dir  string
 	open map[stream]*appender
 	seen *seen
+	// saved is the text of the last summary.
+	saved []byte
 }
 
 type appender struct {
@@ -42,17 +45,17 @@ type appender struct {
 	lines int64 // since the last commit
 }
 
-// openWriter goes on with a part's last hour, or begins the first, which has only a Family, Part and Entity.
-func openWriter(dir string, first hour, now time.Time) (w *writer, err error) {
-	part, entity := first.Part, first.Entity
+// openWriter goes on with a part's last hour. If the directory lacks that, it is known, which has only a Family, Part and Entity for the first.
+func openWriter(dir string, known *hour, now time.Time) (w *writer, err error) {
+	part, entity := known.Part, known.Entity
 	w = &writer{dir: dir, open: map[stream]*appender{}}
 	if w.hour, err = lastHour(dir, part); err != nil {
 		return nil, err
 	}
 	switch {
-	case w.hour == nil:
-		w.hour = &first
-		w.Format, w.ID, w.Part.Of = format, rand.Uint64(), part.Count()
+	case w.hour == nil, w.Start.Before(known.Start):
+		w.hour = new(*known)
+		w.Format, w.ID, w.Part.Of = format, cmp.Or(w.ID, rand.Uint64()), part.Count()
 		w.nextHour(now)
 	case w.Entity != entity:
 		return nil, fmt.Errorf("%s was begun with --entity %q: use another directory for %q", dir, w.Entity, entity)
@@ -68,7 +71,10 @@ func openWriter(dir string, first hour, now time.Time) (w *writer, err error) {
 	if w.seen, err = openSeen(filepath.Join(dir, ".seen."+partName(part)), &w.Resume.Seen); err != nil {
 		return nil, diskError{err}
 	}
-	return w, w.commit(now) // so that no file is without its summary
+	if err := w.save(); err != nil { // so that no file is without its summary
+		return nil, diskError{err}
+	}
+	return w, w.commit(now)
 }
 
 // diskError is a failure to write, which may pass.
@@ -96,7 +102,7 @@ func lastHour(dir string, part cluster.Part) (*hour, error) {
 // cutBack removes what the last commit does not count, and reports whether all that it counts is there.
 func (w *writer) cutBack() (whole bool, err error) {
 	whole = true
-	for _, s := range []stream{events, verdicts, changes, inForce} {
+	for _, s := range []stream{events, repeats, verdicts, changes, inForce} {
 		_, err := os.Stat(w.path(s))
 		switch x := w.Files[s]; {
 		case errors.Is(err, fs.ErrNotExist):
@@ -144,7 +150,10 @@ func (w *writer) write(s stream, line []byte) error {
 
 // commit makes all that was written part of the archive, and begins the next hour if it is time.
 func (w *writer) commit(now time.Time) error {
-	err := w.seen.sync()
+	err := w.inPlace()
+	if err == nil {
+		err = w.seen.sync()
+	}
 	for s, a := range w.open {
 		if err == nil && a.lines > 0 {
 			err = w.endMember(s, a)
@@ -161,6 +170,20 @@ func (w *writer) commit(now time.Time) error {
 		return diskError{err}
 	}
 	w.seen.tidy()
+	return nil
+}
+
+// inPlace fails if one of the hour's files has been moved, unpacked or replaced, since nobody would find what it is given.
+func (w *writer) inPlace() error {
+	if _, err := os.Stat(w.stem + ".json"); err != nil {
+		return err
+	}
+	for s, a := range w.open {
+		named, err := os.Stat(w.path(s))
+		if opened, _ := a.file.Stat(); err != nil || !os.SameFile(named, opened) || w.Files[s] != nil && !w.Files[s].fits(w.path(s)) {
+			return fmt.Errorf("%s has been moved or changed", w.path(s))
+		}
+	}
 	return nil
 }
 
@@ -189,9 +212,16 @@ func (w *writer) save() error {
 		err = durable.Replace(w.stem+".json", append(text, '\n'))
 	}
 	if err == nil {
-		err = durable.SyncDir(w.dir)
+		w.saved, err = text, durable.SyncDir(w.dir)
 	}
 	return err
+}
+
+// close returns the last summary that was saved, if any.
+func (w *writer) close() (last *hour) {
+	w.closeFiles()
+	_ = json.Unmarshal(w.saved, &last) // which it has encoded
+	return last
 }
 
 func (w *writer) closeFiles() {

@@ -1,0 +1,66 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+)
+
+// Whether a doubt could settle depends on who was heard, which only the cluster's later verdicts on the key tell.
+// Events of these types stand for those. Each comes as long before its verdict as its Age, and has any trigger as its After.
+const (
+	// SettledType says that a doubt settled.
+	SettledType = "\x00settled"
+	// UnheardType says that somebody was not heard in time.
+	UnheardType = "\x00unheard"
+	// UnsettledType says that a doubt did not settle for another cause.
+	UnsettledType = "\x00unsettled"
+)
+
+func isHindsight(e *event.Event) bool {
+	return e.Type == SettledType || e.Type == UnheardType || e.Type == UnsettledType
+}
+
+// hindsight has the verdicts that are yet to come, in order.
+type hindsight []ending
+
+type ending struct {
+	typ        string
+	hasTrigger bool
+	// from is when its trigger arrives, if that is still to come.
+	from, at time.Duration
+}
+
+// add takes the first of some events, which have these arrivals.
+func (h *hindsight) add(events []event.Event, arrivals []time.Duration) {
+	e := &events[0]
+	end := ending{typ: e.Type, hasTrigger: len(e.After) > 0, at: arrivals[0] + e.Age}
+	if end.hasTrigger {
+		if i := slices.IndexFunc(events, func(later event.Event) bool { return later.ID == e.After[0] }); i >= 0 {
+			end.from = arrivals[i]
+		}
+	}
+	for len(*h) > 0 && (*h)[0].at < arrivals[0]-timeoutLag-clockSlack {
+		*h = (*h)[1:]
+	}
+	*h = append(*h, end)
+}
+
+// hindrance returns the type of what keeps a doubt from settling at a time, or "".
+// A verdict says nothing of a doubt from before its trigger. With no trigger, it says nothing of one that has settled since.
+func (h hindsight) hindrance(due time.Duration) (typ string) {
+	settled := false
+	for _, end := range h {
+		switch {
+		case end.typ == SettledType:
+			settled = settled || due <= end.at
+		case end.from > due, settled && !end.hasTrigger:
+		case end.typ == UnsettledType && due <= end.at:
+			return UnsettledType
+		case end.typ == UnheardType && due <= end.at+clockSlack: // the backtest must give up too
+			typ = UnheardType
+		}
+	}
+	return typ
+}
