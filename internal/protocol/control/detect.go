@@ -109,16 +109,21 @@ func (l *leader) tickPeers() {
 		}
 	}
 	// When many nodes are late at once, the fault is more likely here or in the network.
-	var extra time.Duration
-	if late > max(2, working/8) {
-		extra = wariness
+	if l.extra = 0; late > max(2, working/8) {
+		l.extra = wariness
 	}
-	l.repeatAfter = min(max(retry, 2*l.lastTrip, time.Duration(owing)*repeatPerNode), (silence+extra)*3/4)
+	l.repeatAfter = min(max(retry, 2*l.lastTrip, time.Duration(owing)*repeatPerNode), (silence+l.extra)*3/4)
+	l.judgePeers()
+	l.joiners = slices.DeleteFunc(l.joiners, func(j joiner) bool { return j.drafted && l.now-j.at > restartGrace })
+}
+
+// judgePeers gives up on the nodes that are overdue.
+func (l *leader) judgePeers() {
 	// A leader that has gone deaf can still propose, and its successor would commit that.
 	hears := l.hasMajority(l.state.Voters, 2*beat)
 	var overdue []int
 	for i := range l.state.Nodes {
-		if p := l.peers[l.state.Nodes[i].ID]; hears && p.deadline != 0 && l.now >= p.deadline+max(extra, min(p.patience, l.strain.allowed)) {
+		if p := l.peer(&l.state.Nodes[i]); hears && p.deadline != 0 && l.now >= p.deadline+max(l.extra, min(p.patience, l.strain.allowed)) {
 			overdue = append(overdue, i)
 		}
 	}
@@ -128,10 +133,9 @@ func (l *leader) tickPeers() {
 	}
 	for i := range l.state.Nodes {
 		p := l.peers[l.state.Nodes[i].ID]
-		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+extra // it has had its patience before saying so
+		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+l.extra // it has had its patience before saying so
 		l.urgent = l.urgent || p.wants(l.now, l.circle().needs(&l.state.Nodes[i])) != p.state
 	}
-	l.joiners = slices.DeleteFunc(l.joiners, func(j joiner) bool { return j.drafted && l.now-j.at > restartGrace })
 }
 
 func (l *leader) pingPeer(n *cluster.Node, p *peer) {

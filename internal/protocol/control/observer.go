@@ -203,9 +203,13 @@ func (l *leader) withoutHeard(overdue []int) []int {
 // noteUnheard takes an observer's word from its status.
 func (l *leader) noteUnheard(s status) {
 	if n := l.state.Node(s.Node.ID); n != nil && n.Incarnation == s.Node.Incarnation {
+		news := len(s.Unheard) > len(l.peer(n).unheard) && n.Incarnation != l.incarnation
 		l.peer(n).unheard = s.Unheard
 		for _, id := range s.Unheard {
 			l.probe(id, probeTimeout)
+		}
+		if news && len(l.state.Nodes) <= smallCluster { // the word that was missing need not wait for a tick
+			l.judgePeers()
 		}
 	}
 }
