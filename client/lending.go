@@ -53,10 +53,10 @@ func (l *lender) Ready() bool {
 	return l.readyOn != nil && (l.lentOn == nil || l.lentOn == l.readyOn) && l.ring.AllInFile()
 }
 
-func (l *lender) Lend(prompt bool) {
+func (l *lender) Lend() {
 	l.lentOn = l.readyOn
 	l.ring.SetLent(true)
-	_, _ = l.lentOn.Write(clientproto.AppendLend(nil, prompt, l.cluster)) // the line's end recalls the ring
+	_, _ = l.lentOn.Write(clientproto.AppendFrame(nil, clientproto.Lend, l.cluster)) // the line's end recalls the ring
 }
 
 func (l *lender) Stored() (ring.Progress, uint64, bool) {

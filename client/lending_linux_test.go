@@ -28,13 +28,18 @@ type lending struct {
 
 func newLending(t *testing.T) *lending {
 	t.Helper()
+	return lendingWithURLs(t, 2)
+}
+
+func lendingWithURLs(t *testing.T, urls int) *lending {
+	t.Helper()
 	t.Parallel()
 	l := &lending{first: streamtest.Start(t, 1), second: streamtest.Start(t, 2), borrower: streamtest.Start(t, 3), spool: streamtest.Spool(t)}
 	for _, n := range l.nodes() {
 		n.SetDeciding("released")
 	}
 	l.stopBorrower = l.borrower.Drain(t, l.spool)
-	l.tested = start(t, client.Options{Spool: l.spool}, l.first, l.second)
+	l.tested = start(t, client.Options{Spool: l.spool}, l.nodes()[:urls]...)
 	l.emit("scanned")
 	flush(l.tested)
 	l.first.TellBeat(limits.Beat, 0)
@@ -120,6 +125,17 @@ func TestALoanEndsWhenItsBorrowerIsLate(t *testing.T) {
 	freezeAt(t, l.first, "released")
 	l.emit("released")
 	eventually(t, "the second node has the event", func() bool { return count(l.second, "released") == 1 })
+}
+
+func TestAClientWithOneURLLeavesALateBorrowerToo(t *testing.T) {
+	l := lendingWithURLs(t, 1)
+	freezeAt(t, l.borrower, "released")
+	began := time.Now()
+	l.emit("released")
+	eventually(t, "its own node has the event", func() bool { return count(l.first, "released") == 1 })
+	if took := time.Since(began); took >= limits.ClientSilence-limits.Beat {
+		t.Errorf("that took %v", took)
+	}
 }
 
 func TestALenderHearsOfItsBorrowersRefusals(t *testing.T) {

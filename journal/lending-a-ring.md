@@ -60,7 +60,9 @@ In `client-33k` the load fell from 71, 69 and 66 µs to 37, 38 and 34, and the n
 ## What went wrong
 
 - **Loans lowered `client-full` from 403,000, 408,000 and 403,000 events/s to 330,000, 348,000 and 360,000.** A program above 250 events a second now keeps its ring, since its wake-ups are then a small part of its cost.
+  That carries 399,000, 406,000 and 414,000, beside 391,000, 422,000 and 421,000 with no rings. A goroutine for every 32 rings of a round gave only 372,000, 385,000 and 334,000, and was not kept.
 - **A ring was lent to a node of another cluster** that drained the same `ROVE_SPOOL`, and that cluster acknowledged its events. A loan now names its cluster by a digest of the secret, which the borrower checks on each stream.
+- **A program with one URL waited seconds for a paused agent,** as it would for its only node, and timely answers became `overdue`. Its own stream is a second way, so every loan now has the short patience.
 - **The first loans began with a flush,** so that the lender had nothing open. A flush takes its node and that node's homes off the beat, and with 60 programs some loan was always beginning. Syncs tripled.
   Now both drainers deliver the open events, and the lender follows the borrower once its own have their answers. That also deleted a state.
 - **Answers that waited for a visit had the time of the beat in them,** which was then up to 40 ms old. The rounds drifted off the beat, and a node had 300 late frames a second. It now tells its rounds the beat directly.

@@ -104,11 +104,6 @@ const (
 	ProblemConnection
 )
 
-// AppendLend appends a Lend frame, with the Cluster of the lender's own greeting.
-func AppendLend(b []byte, prompt bool, cluster []byte) []byte {
-	return AppendFrame(b, Lend, append(codec.Bool(nil, prompt), cluster...))
-}
-
 // FromNode reports whether only a node sends frames of this kind.
 func (k Kind) FromNode() bool {
 	return k == Hello || k == Answers || k == Goodbye || k == Deciding || k == Beat || k == Questions || k == Roll

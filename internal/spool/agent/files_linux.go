@@ -172,7 +172,7 @@ func (a *Agent) borrow(ctx context.Context, f *ringFile, id *ring.Identity, conn
 		l.send(clientproto.Borrow, nil)
 	}
 	kind, payload, err := clientproto.ReadLineFrame(conn, nil)
-	if err != nil || kind != clientproto.Lend || len(payload) == 0 {
+	if err != nil || kind != clientproto.Lend {
 		return
 	}
 	h, err := ring.NewFile(f).Header()
@@ -192,8 +192,8 @@ func (a *Agent) borrow(ctx context.Context, f *ringFile, id *ring.Identity, conn
 		defer cancel()
 		_, _ = io.Copy(io.Discard, conn)
 	}()
-	s.borrowed, s.prompt = true, payload[0] == 1
-	s.nodes = onlyOf(payload[1:], s.nodes, func() {
+	s.borrowed = true
+	s.nodes = onlyOf(payload, s.nodes, func() {
 		foreign.Store(true)
 		cancel()
 	})

@@ -25,21 +25,21 @@ const (
 
 // session delivers the ring of another process, from its file, from what its pump sends, or from both.
 type session struct {
-	nodes            []drain.Node
-	rounds           *drain.Rounds
-	identity         ring.Identity
-	file             io.ReaderAt  // nil on a dialled line
-	stored           ring.Storage // nil unless it is the writer's own file
-	listen           func()       // has the next write to that wake the drainer
-	sameBoot         bool         // this process has the clock of the records, but for the lead
-	lead             time.Duration
-	borrowed, prompt bool // its writer has a drainer of its own, which watches the stored progress
-	pumped           pumped
-	dead             atomic.Bool
-	line             atomic.Pointer[line]
-	current          atomic.Pointer[attempt]
-	report           func(error) // hears of problems while there is no line
-	searched         func()      // hears that the writer has looked for dead neighbours
+	nodes    []drain.Node
+	rounds   *drain.Rounds
+	identity ring.Identity
+	file     io.ReaderAt  // nil on a dialled line
+	stored   ring.Storage // nil unless it is the writer's own file
+	listen   func()       // has the next write to that wake the drainer
+	sameBoot bool         // this process has the clock of the records, but for the lead
+	lead     time.Duration
+	borrowed bool // its writer has a drainer of its own, which watches the stored progress
+	pumped   pumped
+	dead     atomic.Bool
+	line     atomic.Pointer[line]
+	current  atomic.Pointer[attempt]
+	report   func(error) // hears of problems while there is no line
+	searched func()      // hears that the writer has looked for dead neighbours
 
 	mu sync.Mutex
 	conversation
@@ -80,7 +80,7 @@ func (s *session) start(ctx context.Context, h *ring.Header) (run func()) {
 		a.blocks = ring.NewFile(s.file)
 	}
 	s.pumped.consume(h.Progress.Free)
-	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit, Rounds: s.rounds, Prompt: s.prompt})
+	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit, Rounds: s.rounds, Prompt: s.borrowed})
 	s.mu.Lock()
 	s.current.Store(a)
 	a.drainer.Claim(s.claims)

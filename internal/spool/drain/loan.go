@@ -12,7 +12,7 @@ import (
 // A drainer in its writer's process costs that process several wake-ups in each beat. So while all is calm it lends the ring to a
 // drainer outside, keeps only its stream, and sleeps. Each record puts an alarm off, by what the borrower has stored. See journal/lending-a-ring.md.
 //
-// Invariant: the loan is over by the time at which the lender would have called its own node late. It then goes on as any new drainer would.
+// Invariant: the loan is over by the time at which the lender would have called its own node late, if it had a second. It then goes on as any new drainer would.
 
 const (
 	// A ring is lent after minCalm, and after twice as long for each loan that soon ends, up to maxCalm.
@@ -29,8 +29,8 @@ const (
 type Borrower interface {
 	// Ready reports whether there is one, and it can read all records.
 	Ready() bool
-	// Lend has it go on from the stored progress. With prompt, it is as in Config.
-	Lend(prompt bool)
+	// Lend has it go on from the stored progress, with Prompt in its Config.
+	Lend()
 	// Stored returns the progress that it has stored, if that is whole, and the ring's end.
 	Stored() (p ring.Progress, tail uint64, whole bool)
 	// Recall ends any loan, and has the Ring's Next go on from a position.
@@ -144,14 +144,12 @@ func (s *Drainer) beginLoan(now time.Duration) (begun bool) {
 	}
 	l := &s.loan
 	l.mu.Lock()
-	l.marks, l.choresAt, l.patience = nil, now+choresEvery, minTimeout
-	if period := s.beat.Period(); len(s.config.Nodes) > 1 {
-		l.patience = period + max(s.answerTimes.knownLimit(), minLate+period)
-	}
+	period := s.beat.Period() // even with one node, since the borrower may fail apart from it
+	l.marks, l.choresAt, l.patience = nil, now+choresEvery, period+max(s.answerTimes.knownLimit(), minLate+period)
 	l.mu.Unlock()
 	l.since = now
 	l.lent.Store(true)
-	s.config.Borrower.Lend(len(s.config.Nodes) > 1)
+	s.config.Borrower.Lend()
 	s.readRing()
 	return true
 }
