@@ -37,7 +37,7 @@ func (w *AnswerWriter) Add(item uint64, result Result, cause string) {
 		return
 	}
 	w.endRun()
-	w.run = Answer{First: item, Count: 1, Result: result, Cause: cause[:min(len(cause), maxCause)]}
+	w.run.First, w.run.Count, w.run.Result, w.run.Cause = item, 1, result, cause[:min(len(cause), maxCause)]
 }
 
 // Empty reports whether there is nothing to take.

@@ -102,7 +102,7 @@ func (b busyResident) sleeps(now time.Duration) bool { return b.since > now }
 // residents holds the residents at fixed places. Every walk goes by place, so its order never depends on a hash.
 type residents struct {
 	index  hashindex.Index[residentID]
-	chunks []*[chunkResidents]resident
+	chunks [][]resident
 	free   []residentID
 	busy   []busyResident
 
@@ -147,7 +147,7 @@ func (t *residents) open(n name) *resident {
 	}
 	if len(t.free) == 0 {
 		first := t.places()
-		t.chunks = append(t.chunks, new([chunkResidents]resident))
+		t.chunks = append(t.chunks, make([]resident, chunkResidents))
 		for id := t.places() - 1; id >= max(first, 1); id-- {
 			t.free = append(t.free, id)
 		}

@@ -18,8 +18,11 @@ func PrefetchGroups(groups []*Group) {
 // prefetchCommitted fetches the first entries that are about to be applied.
 func prefetchCommitted(groups []*Group) {
 	for _, g := range groups {
-		prefetch.Slice(g.log.entries.ends)
-		prefetch.Slice(g.log.entries.bytes)
+		e := &g.log.entries
+		prefetch.Slice(e.ends[max(e.dropped+int(g.log.applied-g.log.paged)-1, 0):])
+	}
+	for _, g := range groups {
+		prefetch.Slice(g.log.framed(g.log.applied, g.log.end()))
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 func (s frameSink) Detach(b request.Batch, index int) request.Batch {
 	st, old := s.stream, s.frame
 	events := []event.Event{b.Events[index].Clone()}
-	f := &frame{items: []uint64{old.items[index]}, awaited: old.awaited, unanswered: 1}
+	f := &frame{first: old.item(index), submitted: 1, awaited: old.awaited, unanswered: 1}
 	st.server.budget.charge(&f.share, eventOverhead+events[0].Size())
 	st.mu.Lock()
 	old.unanswered--

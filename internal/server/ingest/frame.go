@@ -19,11 +19,20 @@ type frame struct {
 	payload    []byte
 	share      share
 	batch      clientproto.Batch
-	items      []uint64 // the item number of each submitted event
+	first      uint64 // the number of its first item
+	submitted  int
+	items      []uint64 // the numbers of the submitted events that follow one that was not
 	backlogged bool     // as its stream was
 	awaited    bool     // its client waits for it, however deferrable
 	unanswered int      // guarded by Stream.mu
 	arrived    time.Time
+}
+
+func (f *frame) item(index int) uint64 {
+	if skipped := index - (f.submitted - len(f.items)); skipped >= 0 {
+		return f.items[skipped]
+	}
+	return f.first + uint64(index)
 }
 
 // frameSink is a frame's request.Sink. It names the stream itself, since the frame may be in use again by the time of Flush.
@@ -34,14 +43,14 @@ type frameSink struct {
 
 // Done passes an event's result to the stream.
 func (s frameSink) Done(index int, result request.Result) {
-	s.stream.answer(s.frame, s.frame.items[index], clientproto.Result(result), "")
+	s.stream.answer(s.frame, s.frame.item(index), clientproto.Result(result), "")
 }
 
 // Sender implements request.Sink.
 func (s frameSink) Sender() (request.Sender, bool) { return s.stream.sender, s.frame.backlogged }
 
 // Dequeued lets the stream bring more.
-func (s frameSink) Dequeued(quota request.Quota) { s.stream.dequeued(len(s.frame.items), quota) }
+func (s frameSink) Dequeued(quota request.Quota) { s.stream.dequeued(s.frame.submitted, quota) }
 
 // Deferrable reports what the client last said.
 func (s frameSink) Deferrable() bool {
@@ -64,9 +73,8 @@ func (st *Stream) newFrame(payload []byte, events int) *frame {
 		f = &frame{payload: make([]byte, 0, capacity)}
 	}
 	f.payload, f.share, st.room = append(f.payload[:0], payload...), st.room, share{}
-	if cap(f.items) < events {
-		room := events + events/2
-		f.batch.Events, f.items = make([]event.Event, 0, room), make([]uint64, 0, room)
+	if cap(f.batch.Events) < events {
+		f.batch.Events = make([]event.Event, 0, events+events/2)
 	}
 	return f
 }
@@ -168,15 +176,14 @@ func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
 		case !ready || e.Entity != known && set.Entity(e.Entity) == nil:
 			rest.items, rest.events = append(rest.items, item), append(rest.events, *e)
 		default:
-			known, f.items = e.Entity, append(f.items, item)
-			if good != i {
-				events[good] = *e
+			if known = e.Entity; good != i {
+				events[good], f.items = *e, append(f.items, item)
 			}
 			good++
 		}
 	}
 	if good > 0 {
-		f.backlogged = st.backlogged
+		f.first, f.submitted, f.backlogged = first, good, st.backlogged
 		st.submit(events[:good], frameSink{st, f})
 	}
 	if !ready {

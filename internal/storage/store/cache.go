@@ -11,22 +11,26 @@ import (
 
 // table is what memory holds about one space.
 type table struct {
-	unfiled unfiled
-	// passing says that it takes writes unfiled.
-	passing bool
-	// rewrites counts the writes that found an entry, since the last checkpoint began.
-	rewrites uint32
+	use
 
 	ids    []entryID // its cached entries; the first sorted are in key order
 	sorted int
 	// limit is above all its keys that only the cold tables have. "" says that there are none.
 	limit string
-	// cleared says that the next checkpoint must delete what the cold tables have of it.
-	cleared bool
-	// readBefore is the number of the checkpoint after its last Get, or 0. Entries that are read are worth keeping.
-	readBefore uint32
 	// departures counts the times that entries have left the cache.
 	departures uint32
+	// cleared says that the next checkpoint must delete what the cold tables have of it.
+	cleared bool
+	_       [16]byte // so that all lie alike in the cache lines
+}
+
+// use is the part of a table that every read or write needs, in one cache line.
+type use struct {
+	unfiled unfiled
+	// readBefore is the number of the checkpoint after its last Get, or 0. Entries that are read are worth keeping.
+	readBefore uint32
+	// rewrites counts the writes that found an entry, since the last checkpoint began.
+	rewrites uint32
 }
 
 // lateWrite is a value that was put while its entry was frozen.
@@ -96,7 +100,7 @@ func (c *cache) table(space disk.Space) *table {
 // toRead is filed, for a table that is read by key.
 func (c *cache) toRead(space disk.Space) *table {
 	t := c.filed(space)
-	t.readBefore, t.passing = c.freezes+1, false
+	t.readBefore, t.unfiled.passing = c.freezes+1, false
 	return t
 }
 
@@ -172,7 +176,7 @@ func (c *cache) addCold(space disk.Space, key string, hash uint64, value []byte)
 
 func (c *cache) grow() {
 	first := entryID(len(c.chunks) * chunkEntries)
-	c.chunks = append(c.chunks, new([chunkEntries]entry))
+	c.chunks = append(c.chunks, make([]entry, chunkEntries))
 	c.inUse = append(c.inUse, make([]uint64, chunkEntries/64)...)
 	for id := first + chunkEntries - 1; id >= max(first, 1); id-- {
 		c.freeIDs = append(c.freeIDs, id)
@@ -239,7 +243,7 @@ func (c *cache) clear(space disk.Space) {
 		}
 	}
 	// A running checkpoint may be moving some of these entries into the cold tables.
-	t.cleared = t.cleared || t.limit != "" || c.frozen && len(t.ids)+t.unfiled.frozen > 0
+	t.cleared = t.cleared || t.limit != "" || c.frozen && (len(t.ids) > 0 || t.unfiled.frozen > 0)
 	c.dropUnfiled(t)
 	t.ids, t.sorted, t.limit = nil, 0, ""
 	t.departures++
@@ -288,7 +292,7 @@ func (c *cache) evict(s spill) {
 		kept = slices.Clone(kept)
 	}
 	t.ids, t.sorted = kept, sorted
-	t.passing = t.readBefore < c.freezes && s.rows >= max(leastPassing, len(kept), rowsForARewrite*s.rewrites)
+	t.unfiled.passing = t.readBefore < c.freezes && s.rows >= max(leastPassing, len(kept), rowsForARewrite*s.rewrites)
 }
 
 // thaw applies up to n of the changes that waited for a checkpoint, and reports whether none is left.

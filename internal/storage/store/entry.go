@@ -58,7 +58,7 @@ func (c *cell) deleted() bool { return c.length == c.keyLen }
 
 // slab holds entries at fixed places, in few allocations.
 type slab struct {
-	chunks []*[chunkEntries]entry
+	chunks [][]entry // not arrays, whose check for nil would read another cache line
 	pages  []page
 }
 

@@ -59,7 +59,7 @@ func (c *cache) freeze() *snapshot {
 	for space, i := range c.slots.all {
 		t := &c.tables[i]
 		s.tables[i], t.rewrites = frozenUse{t.readBefore != 0, t.rewrites, t.unfiled.freeze()}, 0
-		t.passing = t.passing && !t.unfiled.empty()
+		t.unfiled.passing = t.unfiled.passing && !t.unfiled.empty()
 		if t.cleared {
 			s.cleared, t.cleared = append(s.cleared, space), false
 		}

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/prefetch"
 )
 
 // Get implements disk.Disk.
@@ -87,7 +88,12 @@ func (s *Store) Prefetch(keys []disk.Key) {
 	c, w := s.cache, &s.prefetching
 	w.hashes = w.hashes[:0]
 	for i := range keys {
-		if key := &keys[i]; !c.table(key.Space).passing {
+		if i == 0 || keys[i].Space != keys[i-1].Space {
+			prefetch.Value(&c.table(keys[i].Space).use)
+		}
+	}
+	for i := range keys {
+		if key := &keys[i]; !c.table(key.Space).unfiled.passing {
 			w.hashes = append(w.hashes, uint32(hashKey(key.Space, key.Name)))
 		}
 	}

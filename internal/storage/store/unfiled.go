@@ -26,9 +26,10 @@ const (
 
 // unfiled is the writes of one table, oldest first.
 type unfiled struct {
-	full   []cell
-	open   cell // its length is 0 if there is none
-	frozen int  // this many of full belong to the running checkpoint, which frees them
+	full    []cell
+	open    cell  // its length is 0 if there is none
+	frozen  int32 // this many of full belong to the running checkpoint, which frees them
+	passing bool  // the table takes more
 }
 
 func (u *unfiled) empty() bool { return len(u.full) == 0 && u.open.length == 0 }
@@ -42,14 +43,14 @@ func (u *unfiled) closeBlock() {
 // freeze returns the blocks for a checkpoint. They stay part of the table until it has ended.
 func (u *unfiled) freeze() []cell {
 	u.closeBlock()
-	u.frozen = len(u.full)
+	u.frozen = int32(len(u.full))
 	return u.full[:u.frozen:u.frozen]
 }
 
 // putUnfiled reports whether the table takes the write.
 func (c *cache) putUnfiled(t *table, key string, value []byte) bool {
 	size, u := writeHeadBytes+len(key)+len(value), &t.unfiled
-	if !t.passing || size > largestUnfiled {
+	if !u.passing || size > largestUnfiled {
 		return false
 	}
 	if int(u.open.length)+size > blockBytes {
@@ -104,7 +105,7 @@ func (c *cache) file(space disk.Space, t *table) {
 func (c *cache) dropUnfiled(t *table) {
 	t.unfiled.closeBlock()
 	c.freeBlocks(t.unfiled.full[t.unfiled.frozen:])
-	t.unfiled, t.passing = unfiled{}, false
+	t.unfiled = unfiled{}
 }
 
 func (c *cache) freeBlocks(blocks []cell) {
@@ -127,7 +128,7 @@ func (s *sorting) latest(from *slab, sp *spill) []entryID {
 	next := func() *entry {
 		id := entryID(len(s.ids))
 		if int(id) == len(s.chunks)*chunkEntries {
-			s.chunks = append(s.chunks, new([chunkEntries]entry))
+			s.chunks = append(s.chunks, make([]entry, chunkEntries))
 		}
 		s.ids = append(s.ids, id)
 		return s.at(id)

@@ -67,7 +67,7 @@ func TestUnfiledWritesMatchAModel(t *testing.T) {
 					unfiled++
 				}
 				if w.rand.IntN(400) == 0 || u.frozen > 0 && w.rand.IntN(100) == 0 {
-					metCheckpoint += min(u.frozen, 1)
+					metCheckpoint += min(int(u.frozen), 1)
 					w.lookAt(c.space)
 				}
 			}

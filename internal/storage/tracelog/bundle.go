@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/prefetch"
 	"rove.example/rove/internal/sys/blockio"
 )
 
@@ -27,6 +28,7 @@ const (
 	bundleHeadBytes = 12
 	// bundleBytes of records end a bundle. A search unpacks that much for each event that it finds.
 	bundleBytes = 64 << 10
+	readAhead   = 4 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -63,6 +65,7 @@ func (it item) unpackInto(buffer []byte) []byte {
 func appendBundles(b, all []byte, place func(r record, offset int)) []byte {
 	first := 0
 	for at, r := range split[record](all) {
+		prefetch.Slice(all[min(at+readAhead, len(all)):]) // another processor has written them
 		place(r, len(b))
 		if end := at + len(r); end-first >= bundleBytes || end == len(all) {
 			start := len(b)
