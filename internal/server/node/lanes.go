@@ -7,43 +7,36 @@ import (
 	"time"
 
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/sys/bell"
 )
 
-// runner is a core.Runner with a goroutine for each lane. Those wait for bells, since a channel would wake several threads for each turn.
+// runner is a core.Runner with a goroutine for each lane.
 type runner struct {
+	wake    func() // the loop
 	workers []worker
-	running sync.WaitGroup // the turns
-	ended   sync.WaitGroup // the goroutines
-	worked  atomic.Int64   // nanoseconds, in all turns
+	running sync.WaitGroup
+	worked  atomic.Int64 // nanoseconds, in all turns
 }
 
 type worker struct {
-	bell  *bell.Bell
-	turn  func() // nil ends the goroutine
+	turns chan func()
 	began time.Time
 }
 
-// run starts the goroutines, unless they are running. They call wake after each turn.
+// run starts the goroutines.
 func (r *runner) run(lanes int, wake func()) {
-	if r.workers != nil {
-		return
-	}
-	r.workers = make([]worker, lanes)
+	r.wake, r.workers = wake, make([]worker, lanes)
 	for i := range r.workers {
 		w := &r.workers[i]
-		w.bell = bell.New()
-		r.ended.Go(func() { r.serve(w, wake) })
-	}
-}
-
-func (r *runner) serve(w *worker, wake func()) {
-	for w.bell.Wait(0); w.turn != nil; w.bell.Wait(0) {
-		w.began = time.Now()
-		w.turn()
-		r.worked.Add(int64(time.Since(w.began)))
-		r.running.Done()
-		wake()
+		w.turns = make(chan func(), 1)
+		go func() {
+			for turn := range w.turns {
+				w.began = time.Now()
+				turn()
+				r.worked.Add(int64(time.Since(w.began)))
+				r.running.Done()
+				r.wake()
+			}
+		}()
 	}
 }
 
@@ -51,17 +44,14 @@ func (r *runner) serve(w *worker, wake func()) {
 func (r *runner) stop() {
 	r.Wait()
 	for i := range r.workers {
-		r.workers[i].turn = nil
-		r.workers[i].bell.Ring()
+		close(r.workers[i].turns)
 	}
-	r.ended.Wait()
 }
 
 // Start implements core.Runner.
 func (r *runner) Start(lane int, turn func()) {
 	r.running.Add(1)
-	r.workers[lane].turn = turn
-	r.workers[lane].bell.Ring()
+	r.workers[lane].turns <- turn
 }
 
 // Wait implements core.Runner.

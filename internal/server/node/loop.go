@@ -24,6 +24,7 @@ var loops atomic.Int32
 // In each iteration the poller gives it frames from peers, events from streams, and posted calls.
 func (n *node) loop(ctx context.Context) error {
 	defer n.inbox.close()
+	n.runner.run(n.cfg.Lanes, n.poller.Wake)
 	defer n.runner.stop()
 	slow := &background{ctx: ctx, core: n.core, poller: n.poller, processor: make(chan struct{}, 1)}
 	n.core.Enter().UseBackground(slow)
