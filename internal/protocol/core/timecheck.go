@@ -8,8 +8,8 @@ import (
 	"rove.example/rove/internal/protocol/beat"
 )
 
-// pacesBetweenChecks makes their gap about two thirds of a slow commit's time, and 0 while commits are quick.
-const pacesBetweenChecks = 4
+// pacesBetweenChecks makes their gap about the time of a slow commit, and 0 while commits are quick.
+const pacesBetweenChecks = 12
 
 // timeCheck spaces the lanes' questions for the time. Each costs two packets for every voter, and a busy node wants one at all times.
 type timeCheck struct {
