@@ -261,6 +261,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [resting](resting.md) | Why a busy node rests between iterations. | superseded by [beat](beat.md) |
 | [following-the-bottleneck](following-the-bottleneck.md) | What limits few large nodes at full speed. | current |
 | [few-holders](few-holders.md) | How a large cluster chooses the nodes that store its shards. | current |
+| [a-flat-profile](a-flat-profile.md) | Where an event's 25 µs go at full speed, and how little each planned change could gain. | current |
 | [unfiled-rows](unfiled-rows.md) | How rows that nobody reads pass the cache. | current |
 | [the-commit-path](the-commit-path.md) | What a commit costs its host and its home, and why hosts still keep states. | current |
 | [ticking-what-is-due](ticking-what-is-due.md) | Which shards a tick visits. | current |

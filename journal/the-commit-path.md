@@ -43,7 +43,7 @@ Five nodes on 32 cores, three alternate runs. The first two rows are of the host
 | Filling and waking a million sleeping monitors, CPU seconds | 44.7, 43.4, 42.7 | 47.5, 45.4, 46.1 |
 | The same, p99 to a verdict in ms | 13, 13, 13 | 16, 20, 17 |
 
-So the gain at full speed is 2 to 4%, and the hot key and endless keys show none beyond the noise. **Sleeping monitors were 6% dearer in every run**, and the cause is not known. Wide forks and 3,000 rules were not compared.
+So the gain at full speed is 2 to 4%, and the hot key and endless keys show none beyond the noise. **Sleeping monitors were 6% dearer in every run**, and the cause is not known. [Later runs](a-flat-profile.md#the-sleeping-monitors-6) did not repeat that. Wide forks and 3,000 rules were not compared.
 
 ## What is left
 

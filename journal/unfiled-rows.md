@@ -14,7 +14,7 @@ Each of the others still had its entry looked for, added, ranked, sorted and evi
 | Followers that apply nothing until a checkpoint. | On paper. It saves about 2.5 µs with few live keys and 4.5 with many. But a backup would hold 120 MB of log, and a takeover would first apply up to a second of it. |
 | A table that nobody reads appends its writes to blocks, and the checkpoint sorts them. | Chosen (`store/unfiled.go`). It changes no file and no interface, and the store finds those tables by itself. |
 
-A backup's monitors go that way too, while all their entries are [whole states](the-commit-path.md).
+A backup's monitors go that way too, while all their entries are [whole states](a-flat-profile.md#what-was-changed).
 
 ## What it gained
 
