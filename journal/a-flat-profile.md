@@ -94,7 +94,18 @@ These are three alternating runs on 32 cores, without and with all six, **so wit
 | the p99 of that, in ms | 60, 75\*, 73\* | 81\*, 543\*, 88 |
 | `shared-key` | 38.7, 45.8\*, 40.9\* | 54.6\*, 53.6\*, 41.1 |
 
-A quiet pair of profiled runs gave 25.6 and 25.2 by stream, and 34.1 and 33.9 by library. By those and the runs without a star, the gain is about 9% where the rows don't fit the cache, and 2% where they do, before the bells went. The rate did not change. Wide forks were not measured.
+A quiet pair of profiled runs gave 25.6 and 25.2 by stream, and 34.1 and 33.9 by library. By those and the runs without a star, the gain is about 9% where the rows don't fit the cache, and 2% where they do, before the bells went. The rate did not change.
+
+The final build was compared only in pairs. Wide forks and endless keys were not measured.
+
+| load | CPU for an event, after over before |
+|---|---|
+| `stream-full`, ten pairs | 1.00 |
+| `client-full` with 200 processes, ten pairs | 0.98 |
+| `shared-key`, five pairs | 0.99 |
+| sleeping monitors, five pairs: `fill`, `full` and `calm` | 0.93, 0.93 and 0.90 |
+
+So **where the rows fit the cache, there is no gain beyond the noise.**
 
 ## The sleeping monitors' 6%
 
