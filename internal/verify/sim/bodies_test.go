@@ -120,9 +120,10 @@ func TestStreamSoonGetsStalledEventsBack(t *testing.T) {
 	}
 }
 
+// distantStage has thin links too, since distance alone does not keep a host from taking a large body in one try.
 func distantStage(t *testing.T) *stage {
 	s := newStage(t, 3, 16)
-	s.Net.Delay = 100 * ms
+	s.Net.Delay, s.Net.SendTime = 100*ms, 8*time.Microsecond
 	s.Run(3 * time.Second)
 	return s
 }
