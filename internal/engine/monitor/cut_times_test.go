@@ -15,7 +15,8 @@ import (
 // delivery is a try of an event, and when it is folded.
 type delivery struct {
 	event.Event
-	at time.Duration
+	at       time.Duration
+	happened time.Duration // which only a backlog's event states
 }
 
 // timedRule waits for seconds, so that the delays of a history decide.
@@ -29,10 +30,10 @@ func (g *generator) timedRule() string {
 }
 
 // deliveries gives a history its emit times. Some sources lag, some tries state no age, and some events are a connector's backlog.
-func (g *generator) deliveries(history []event.Event, start time.Duration) (all []delivery) {
+func (g *generator) deliveries(history []event.Event, start time.Duration, retries int) (all []delivery) {
 	upTo := func(d time.Duration) time.Duration { return time.Duration(g.Int64N(int64(d) + 1)) }
 	pace, lags := time.Duration(g.oneOfInts(300, 1000, 3000))*time.Millisecond, map[string]time.Duration{}
-	ageless, repeats, backlog := g.oneOfInts(0, 20, 50), g.oneOfInts(0, 50), g.oneOfInts(0, 0, 0, 40)
+	ageless, repeats, backlog := retries+g.oneOfInts(0, 20, 50), retries+g.oneOfInts(0, 50), g.oneOfInts(0, 0, 0, 40)
 	founded, undated := time.Unix(1_700_000_000, 0), g.chance(30) // a replay does not say when it sent an event
 	for _, e := range history {
 		start += upTo(pace)
@@ -47,7 +48,7 @@ func (g *generator) deliveries(history []event.Event, start time.Duration) (all 
 			}
 		}
 		for at := start + lags[e.Source]; ; at += upTo(8 * time.Second) {
-			try := delivery{sealed(e), at}
+			try := delivery{sealed(e), at, start}
 			if g.chance(ageless) {
 				try.Emitted = at
 			}
@@ -73,29 +74,50 @@ func (l *live) deliver(all []delivery, holdBack time.Duration) []verdict.Verdict
 	return l.verdicts
 }
 
+// timedCase is random rules and tries, and two monitors for them, of which one makes cuts.
+type timedCase struct {
+	*generator
+	seed       int
+	text       []byte
+	events     []event.Event // each after its past
+	tries      []delivery
+	holdBack   time.Duration
+	whole, cut *live
+}
+
+// newTimedCase makes one to three times so many events. retries adds to the percentages of tries that state no age, and that are repeated.
+func newTimedCase(t *testing.T, seed, events, retries int) *timedCase {
+	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 9))}
+	g.values = g.oneOfInts(2, 5, 10)
+	text := document([]string{g.timedRule(), g.oneOf(g.timedRule(), g.rule(2))}[:1+g.IntN(2)]...)
+	c := &timedCase{generator: g, seed: seed, text: text, whole: newLive(t, text), cut: newLive(t, text)}
+	c.cut.pieces.cuts = CutSizes{Recent: 1 + g.IntN(10), Idle: g.oneOfInts(0, 3, 20), Facts: g.oneOfInts(4, 1000, 1000, 1000), Open: 1000}
+	c.events = g.history(events+g.IntN(2*events), false)
+	if seed%2 == 0 {
+		c.events = g.soManyFlows(2+g.IntN(4), len(c.events), 0)
+	}
+	c.tries, c.holdBack = g.deliveries(c.events, c.whole.now, retries), time.Duration(g.oneOfInts(0, 6))*time.Second
+	return c
+}
+
+func (c *timedCase) String() string {
+	lines := fmt.Appendf(nil, "seed %d, %+v, held back by %v\n%s", c.seed, c.cut.pieces.cuts, c.holdBack, c.text)
+	for _, d := range c.tries {
+		lines = append(event.AppendJSON(fmt.Appendf(lines, "at %v, emitted at %v: ", d.at, d.Emitted), &d.Event), '\n')
+	}
+	return string(lines)
+}
+
 // The same tries at the same times give the same verdicts with and without cuts, or else "limit".
 func TestNoCutChangesWhetherAnAnswerWasInTime(t *testing.T) {
 	t.Parallel()
 	seen, limited, total := map[verdict.Reason]int{}, 0, 0
 	for seed := *firstSeed; seed < *firstSeed+*seeds/3; seed++ {
-		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 9))}
-		g.values = g.oneOfInts(2, 5, 10)
-		text := document([]string{g.timedRule(), g.oneOf(g.timedRule(), g.rule(2))}[:1+g.IntN(2)]...)
-		whole, cut := newLive(t, text), newLive(t, text)
-		cut.pieces.cuts = CutSizes{Recent: 1 + g.IntN(10), Idle: g.oneOfInts(0, 3, 20), Facts: g.oneOfInts(4, 1000, 1000, 1000), Open: 1000}
-		history := g.history(20+g.IntN(40), false)
-		if seed%2 == 0 {
-			history = g.soManyFlows(2+g.IntN(4), len(history), 0)
-		}
-		tries, holdBack := g.deliveries(history, whole.now), time.Duration(g.oneOfInts(0, 6))*time.Second
-		truth := whole.deliver(tries, holdBack)
-		problem, n := g.misjudged(whole.rules, cut.deliver(tries, holdBack), truth)
+		c := newTimedCase(t, seed, 20, 0)
+		truth := c.whole.deliver(c.tries, c.holdBack)
+		problem, n := c.misjudged(c.whole.rules, c.cut.deliver(c.tries, c.holdBack), truth)
 		if problem != "" {
-			var lines []byte
-			for _, d := range tries {
-				lines = append(event.AppendJSON(fmt.Appendf(lines, "at %v, emitted at %v: ", d.at, d.Emitted), &d.Event), '\n')
-			}
-			t.Fatalf("seed %d, %+v, held back by %v: %s\n%s%s", seed, cut.pieces.cuts, holdBack, problem, text, lines)
+			t.Fatalf("%s\n%v", problem, c)
 		}
 		for _, v := range truth {
 			seen[v.Reason]++

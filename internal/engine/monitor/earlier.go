@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +18,11 @@ import (
 
 // takeEarlier is due for a repeat, whose stamp may be earlier than that of the event which it repeats.
 func (m *Monitor) takeEarlier(e *event.Event, at place) {
-	c := &m.current
-	if e.Emitted == 0 || e.Dropped || m.waiting.find(at) == none && !m.MayBeLate(c.now+limits.AnswerSlack) {
+	c, typ := &m.current, m.rules.Type(e.Type)
+	if e.Emitted == 0 || e.Dropped || typ == nil || !typ.Timed {
+		return
+	}
+	if m.waiting.find(at) == none && !m.MayBeLate(c.now+limits.AnswerSlack) && !m.answersBacklog(typ) {
 		return
 	}
 	if m.flags&portioned != 0 { // what the first try has left undone comes first
@@ -27,24 +31,47 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 		}
 		at.source = m.history.find(e.Source) // there may have been a cut
 	}
-	typ := m.rules.Type(e.Type)
-	if typ == nil || !typ.Timed || e.Replayed {
-		return
-	}
-	if m.HasCut() && m.isOld(at) {
+	old := m.HasCut() && m.isOld(at)
+	if old {
 		m.doubtLate(typ, e.Emitted)
 	}
-	if at.source == none || m.history.lapsesOf(at.source).has(at.seq) { // it is retired, or has lapsed
+	var retired retiree
+	if at.source == none {
+		retired = m.readRow(m.rowOf(sourceRows, e.Source))
+	}
+	if cmp.Or(retired.lapses, m.history.lapsesOf(at.source)).has(at.seq) {
 		return
 	}
-	if _, known := m.digest(e.ID, at, &retiree{}); !known { // it may be no repeat
+	if _, known := m.digest(e.ID, at, &retired); !known { // it may be no repeat
 		return
 	}
-	if i := m.waiting.find(at); i == none {
+	if i := m.waiting.find(at); i != none {
+		if e.Emitted+leastEarly < m.waiting.waiters[i].emitted {
+			m.commit(codec.Uint(appendPlace(m.begin(tagEarlier), at), e.Emitted))
+		}
+		return
+	}
+	if m.classify(e); at.source != none {
 		m.answerAgain(e, at)
 		m.countAgain(at, e.Emitted)
-	} else if e.Emitted+leastEarly < m.waiting.waiters[i].emitted {
-		m.commit(codec.Uint(appendPlace(m.begin(tagEarlier), at), e.Emitted))
+	}
+	if m.answersBacklog(typ) && !slices.ContainsFunc(typ.Roles, isCounted) { // a total tells equal events apart
+		m.dropUnread()
+		m.lendStamp(m.history.FactAt(m.history.stepAt(at)))
+		for _, l := range m.instances.Late() {
+			if m.work.Visit(1); !old || !m.old.IsOld(l.Fact) || m.work.Stopped() {
+				break
+			}
+			m.lendStamp(l.Fact)
+		}
+	}
+}
+
+// lendStamp has fact f, which may be none, count from the current event's stamp if that is earlier, and the two are equal.
+// Under "order: any", one fact stands for the equal answers that follow it in a run, or that a cut has dropped.
+func (m *Monitor) lendStamp(f int) {
+	if f != none && m.current.emitted+leastEarly < m.instances.Emitted(f) && m.resembles(f) {
+		m.noteLate(f, m.current.emitted)
 	}
 }
 
@@ -78,11 +105,10 @@ func (m *Monitor) decodeEarlier(r *codec.Reader) {
 	}
 }
 
-// answerAgain has an event that is ready answer the instances that are still open.
+// answerAgain has the current event, which is ready, answer the instances that are still open.
 func (m *Monitor) answerAgain(e *event.Event, at place) {
 	c, h := &m.current, &m.history
 	c.id, c.at, c.edges, c.values = e.ID, at, c.edges[:0], c.values[:0]
-	m.classify(e)
 	after, _ := pastOfEvent(e)
 	for _, id := range after {
 		if edge := (place{h.find(id.Source), id.Seq}); h.isReady(edge) { // this try may have been told of more
@@ -105,7 +131,7 @@ func (m *Monitor) answerAgain(e *event.Event, at place) {
 	}
 }
 
-// countAgain has an event that was too late for an until instance count from an earlier arrival.
+// countAgain has an event that was kept with its stamp count from an earlier one.
 func (m *Monitor) countAgain(at place, arrived time.Duration) {
 	k := slices.IndexFunc(m.instances.Late(), func(l instance.Late) bool { return arrived < l.Emitted && m.history.placeOf(l.Fact) == at })
 	if k < 0 {

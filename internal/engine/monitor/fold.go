@@ -333,20 +333,24 @@ func (m *Monitor) endInstances(reason verdict.Reason, message string) {
 	}
 }
 
-// worthKeeping reports whether a rule can still use the current event, unless that is needed anyway. It drops from c.raw the
-// attributes that only the event's own instances read.
-func (m *Monitor) worthKeeping(own int32, needed bool) bool {
+// dropUnread drops from c.raw the attributes that only the current event's own instances read.
+func (m *Monitor) dropUnread() {
 	c := &m.current
-	kept := m.format.keptOf(c.typ).Roles
-	if !needed && !m.isWanted(kept) {
-		return false
-	}
-	c.findRead(kept, false)
+	c.findRead(m.format.keptOf(c.typ).Roles, false)
 	for slot := range c.raw {
 		if !c.read.Has(slot) {
 			c.raw[slot] = nil
 		}
 	}
+}
+
+// worthKeeping reports whether a rule can still use the current event, unless that is needed anyway. It leaves in c.raw what a fact would have.
+func (m *Monitor) worthKeeping(own int32, needed bool) bool {
+	c := &m.current
+	if !needed && !m.isWanted(m.format.keptOf(c.typ).Roles) {
+		return false
+	}
+	m.dropUnread()
 	enough := m.rules.Copies(c.typ)
 	if needed || enough == 0 || len(c.steps) > 0 || c.newUncertainty || m.rules.Settle > 0 { // in a file, any of them may be the one beside a trigger
 		return true

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -46,6 +47,17 @@ func (m *Monitor) missed(in instance.Instance, f int) bool {
 func (m *Monitor) noteLate(f int, emitted time.Duration) {
 	if emitted != m.instances.Emitted(f) {
 		m.commit(instance.Late{Fact: f, Emitted: emitted}.Append(m.tail()))
+	}
+}
+
+// keepStamp keeps that of an answer which has just been recorded, for a trigger that is still on its way.
+func (m *Monitor) keepStamp() {
+	h := &m.history
+	at := place{h.previous, m.current.at.seq}
+	if f := h.FactAt(h.stepAt(at)); f != none && h.placeOf(f) == at {
+		m.noteLate(f, m.current.emitted)
+	} else if !slices.ContainsFunc(m.current.typ.Roles, isCounted) {
+		m.lendStamp(f)
 	}
 }
 

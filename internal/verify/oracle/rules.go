@@ -42,6 +42,7 @@ type rule struct {
 	// within is the most that a trigger may state, if the rule has stated.
 	within             time.Duration
 	stated             *expression
+	inTime             InTime // or nil
 	anyOrder, unlinked bool
 	// unordered says that the rule reports events that are concurrent with a trigger.
 	unordered bool

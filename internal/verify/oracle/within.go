@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"cel.dev/cel-go/common/types"
+
+	"rove.example/rove/internal/model/event"
 )
 
 var days = regexp.MustCompile(`^[0-9.]+d`)
@@ -51,10 +53,25 @@ func (r *rule) allowed(trigger *node) time.Duration {
 	return time.Duration(nanos)
 }
 
+// InTime says whether an answer counts for a trigger that allows so long.
+type InTime func(trigger, answer event.ID, within time.Duration) bool
+
+// TimeBy has inTime decide in place of the events' own times.
+func (r *Rules) TimeBy(inTime InTime) {
+	for _, rules := range r.entities {
+		for _, rule := range rules {
+			rule.inTime = inTime
+		}
+	}
+}
+
 // mayAnswer reports whether a ready event is in the right place and time to count for a trigger.
 func (r *rule) mayAnswer(trigger, n *node) bool {
 	if n == trigger || !r.anyOrder && !before(trigger, n) {
 		return false
+	}
+	if r.inTime != nil {
+		return r.inTime(trigger.ID, n.ID, r.allowed(trigger))
 	}
 	from, to := trigger.Instant(), n.Instant()
 	if !trigger.Replayed || !n.Replayed || from.IsZero() || to.IsZero() {
