@@ -1,9 +1,11 @@
 package local
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 )
 
 // Ports are drawn from below the range that systems give to outgoing
@@ -35,9 +37,21 @@ func reservePort(number int) (port, error) {
 	return port{}, fmt.Errorf("port %d is not free (--port chooses others): %w", number, err)
 }
 
+var errHasRings = errors.New("an earlier program has left rings for the port")
+
+// reserveUnused refuses a port whose node would deliver the events of a program that never meant it.
+func reserveUnused(number int) (port, error) {
+	for _, pattern := range [...]string{"/dev/shm/rove-*-%d/*.ring", "/dev/shm/rove-*-%d.*.ring"} { // as in docs/reference/ring.md
+		if left, _ := filepath.Glob(fmt.Sprintf(pattern, number)); len(left) > 0 { // the pattern is good
+			return port{}, errHasRings
+		}
+	}
+	return reservePort(number)
+}
+
 func reserveAny() (p port, err error) {
 	for range 200 {
-		if p, err = reservePort(lowestPort + rand.IntN(highestPort-lowestPort)); err == nil {
+		if p, err = reserveUnused(lowestPort + rand.IntN(highestPort-lowestPort)); err == nil {
 			break
 		}
 	}
