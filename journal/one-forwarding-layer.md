@@ -159,4 +159,4 @@ They share the records and the bundles, but their probes stay. Telling a cut fro
 | and a leader with detours to two zones hands over | | **933; 622** |
 
 Better searches lost, and the patch has both. Late in the cut four thirds in five are cut off too, so the homes must leave before then. They had stayed because the zone's nodes all remained up by detours.
-A leader inside the zone called the survivors down. We did not trace how that lost shards, and it may still happen if no voter outside can take over.
+A leader inside the zone called the survivors down. That [left some shards a quorum in one zone](bugs/a-quorum-in-one-zone.md), which placement now prevents.

@@ -1,10 +1,12 @@
 package control_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -50,6 +52,29 @@ func TestTheGroupOutlivesAnyZone(t *testing.T) {
 			w.checkBalance()
 		}
 	}
+}
+
+// A leader whose zone is being cut off takes a well voter for a silent one, and removes it before it adds a successor.
+func TestTheGroupOutlivesAZoneThatGoesWhileAVoterIsReplaced(t *testing.T) {
+	t.Parallel()
+	w := zoned(t, 1, "abcabcabc")
+	voters := w.voters()
+	paired := slices.IndexFunc(voters, func(m *machine) bool {
+		return slices.ContainsFunc(voters, func(other *machine) bool { return other != m && other.zone == m.zone })
+	})
+	doomed := w.inZone(rune(voters[paired].zone[0]))
+	w.cutAll(true, slices.DeleteFunc(voters[1:], func(m *machine) bool { return slices.Contains(doomed, m) })[0])
+	for began := w.now; len(w.voters()) == 5 && w.now-began < 10*time.Second; {
+		w.run(ms)
+	}
+	w.heal()
+	w.cutAll(true, doomed...)
+	w.run(time.Minute)
+	broken := errors.New("the other zones have no leader")
+	if slices.ContainsFunc(w.alive(), func(m *machine) bool { return !slices.Contains(doomed, m) && m.Leader() == m.Self() }) {
+		broken = nil
+	}
+	known.Bug(t, broken, "no leader")
 }
 
 func (w *world) inZone(zone rune) []*machine {

@@ -11,7 +11,7 @@ func (p *Planner) repair(s shard) {
 	if s.Mode == cluster.Fresh {
 		return
 	}
-	settled, pair := len(s.Past) == 0, s.commitsAsPair()
+	settled, pair := len(s.Past) == 0, p.commitsAsPair(s)
 	for i := range s.Members {
 		m := &s.Members[i]
 		away := !s.working(*m) || m.Away && pair
@@ -54,9 +54,11 @@ func (s shard) hasWholeHome() bool {
 
 // commitsAsPair reports whether the shard works with two acceptors. Every commit would
 // wait for a third, so that stays away until the leader has verified that it has caught up.
-func (s shard) commitsAsPair() bool {
+// Two in one zone do wait, since their commits would be lost with it.
+func (p *Planner) commitsAsPair(s shard) bool {
 	working := s.count(func(m cluster.Member) bool { return isAcceptor(m) && s.working(m) })
-	return s.hasWholeHome() && !s.Lost && working == cluster.MinQuorum && working == s.count(isAcceptor)
+	return s.hasWholeHome() && !s.Lost && working == cluster.MinQuorum && working == s.count(isAcceptor) &&
+		p.zones.spanned(s.acceptors(), cluster.Nothing) == working
 }
 
 // noticeLostTables is for a shard whose keepers are all there, and all behind the best log. Nobody campaigns in
@@ -128,33 +130,36 @@ func (p *Planner) promote(s shard, role cluster.Level) {
 	}
 }
 
-// addSpares adds nodes until the shard has enough acceptors. One that would crowd a zone is taken only where no
-// quorum could do without it. So is a former keeper, which would lose its tables as a spare, and a stranger from a shaken zone.
+// addSpares adds nodes until the shard has enough acceptors. A former keeper, which would lose its tables as a spare, and a stranger
+// from a shaken zone are taken only where no quorum could do without them. One that would crowd a zone is the last resort.
 func (p *Planner) addSpares(s shard) {
 	if slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Away && s.working(m) }) {
 		return // one is catching up
 	}
-	for _, wanted := range [...]int{Acceptors, cluster.FullQuorum} {
-		missing := wanted - s.count(isAcceptor)
+	suits := func(id cluster.NodeID) bool {
+		return !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Nothing) < maxPerZone &&
+			(!p.absences.shaken[p.zones.of(id)] || s.inTeam(id))
+	}
+	spreads := func(id cluster.NodeID) bool { return p.zones.beside(s.acceptors(), id, cluster.Nothing) < maxPerZone }
+	add := func(missing int, takes func(cluster.NodeID) bool) (learns bool) {
 		if missing <= 0 {
-			return
+			return false
 		}
 		for id := range p.ring.candidates(s.view, s.Home()) {
-			if missing == 0 {
+			if s.Member(id) != nil || !takes(id) {
+				continue
+			}
+			learns = p.commitsAsPair(s) && (len(s.aside) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return !complete(m) }))
+			s.give(id, cluster.Nothing)
+			s.Member(id).Away = learns // the log that is kept may be long
+			if missing--; learns || missing == 0 {
 				break
 			}
-			suits := !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Nothing) < maxPerZone &&
-				(!p.absences.shaken[p.zones.of(id)] || s.inTeam(id))
-			if s.Member(id) == nil && (suits || wanted == cluster.FullQuorum) {
-				learns := s.commitsAsPair() && (len(s.aside) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return !complete(m) }))
-				s.give(id, cluster.Nothing)
-				if learns { // the log that is kept may be long
-					s.Member(id).Away = true
-					return
-				}
-				missing--
-			}
 		}
+		return learns
+	}
+	if !add(Acceptors-s.count(isAcceptor), suits) && !add(cluster.FullQuorum-p.zones.apart(s.acceptors()), spreads) {
+		add(cluster.FullQuorum-s.count(isAcceptor), func(cluster.NodeID) bool { return true })
 	}
 }
 

@@ -83,6 +83,10 @@ func isAcceptor(m cluster.Member) bool { return !m.Away }
 
 func (s shard) working(m cluster.Member) bool { return s.view.Node(m.Node).Working() }
 
+func (s shard) acceptors() []cluster.Member {
+	return slices.DeleteFunc(slices.Clone(s.Members), func(m cluster.Member) bool { return m.Away })
+}
+
 func (s shard) count(match func(cluster.Member) bool) (n int) {
 	for _, m := range s.Members {
 		if match(m) {

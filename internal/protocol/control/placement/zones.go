@@ -41,6 +41,16 @@ func (z zones) spanned(members []cluster.Member, least cluster.Level) (n int) {
 	return n
 }
 
+// apart counts the acceptors, but no more of one zone than may fail together.
+func (z zones) apart(acceptors []cluster.Member) (n int) {
+	for i, m := range acceptors {
+		if z.beside(acceptors[:i], m.Node, cluster.Nothing) < maxPerZone {
+			n++
+		}
+	}
+	return n
+}
+
 // asSpread reports whether the holders and keepers after a change are as far apart as they should be, or as they were.
 func (z zones) asSpread(before, after []cluster.Member) bool {
 	return z.spanned(after, cluster.States) >= min(Holders, z.spanned(before, cluster.States)) &&

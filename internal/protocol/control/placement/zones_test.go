@@ -194,3 +194,36 @@ func TestARestartCopiesNothingUnderANewLeader(t *testing.T) {
 		}
 	}
 }
+
+// A leader whose zone is being cut off calls nodes of the other zones down at random, all within their grace.
+func TestNoQuorumIsInOneZoneWhileAnotherHasANode(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		f, nodes := newFleet(t, 0), 4+random.IntN(40)
+		f.v.Shards = f.v.Shards[:32]
+		for i := range nodes {
+			f.joinZone(i % 3)
+		}
+		f.settle(true)
+		f.check = func(s *cluster.Shard) {
+			present, inZone := s.Present(), map[string]int{}
+			for _, a := range present.Acceptors {
+				zone := f.v.Node(a.Node).Zone
+				inZone[zone]++
+				if inZone[zone] >= present.Quorum && slices.ContainsFunc(f.v.Nodes, func(n cluster.Node) bool { return n.Working() && n.Zone != zone }) {
+					t.Fatalf("with seed %d, %s has a quorum of %s", seed, zone, show(*s))
+				}
+			}
+		}
+		for range 60 {
+			for range 1 + random.IntN(4) {
+				if n := &f.v.Nodes[random.IntN(nodes)]; !n.Working() {
+					n.State = cluster.Up
+				} else if n.Zone != "z0" || random.IntN(4) == 0 {
+					n.State = cluster.Down
+				}
+			}
+			f.step(true, MinGrace/61)
+		}
+	}
+}
