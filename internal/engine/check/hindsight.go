@@ -19,7 +19,7 @@ const (
 )
 
 func isHindsight(e *event.Event) bool {
-	return e.Type == SettledType || e.Type == UnheardType || e.Type == UnsettledType
+	return e.Type == SettledType || e.Type == UnheardType || e.Type == UnsettledType || e.Type == GaveUpType
 }
 
 // hindsight has the verdicts that are yet to come, in order.

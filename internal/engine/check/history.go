@@ -60,8 +60,10 @@ type History struct {
 	window           []event.Event
 	arrivals         []time.Duration
 	heard            []time.Duration
+	horizon          time.Duration // the latest arrival that has been in the window
 	begun, undecided bool
 	hindsight        hindsight
+	gaveUp           givingUp
 }
 
 // judge is one set's monitor.
@@ -71,11 +73,13 @@ type judge struct {
 	isOld   bool
 	// early has the triggers from before Since that may yet get a verdict after it.
 	early map[event.ID]bool
+	// No wait that ends before unweighed has anything more to learn from the window.
+	unweighed time.Duration
 }
 
 // NewHistory returns one that reports verdicts, which are valid only during the call. Under Against, either may be nil.
 func NewHistory(ctx context.Context, b Backtest, report func(now, was *verdict.Verdict)) *History {
-	h := &History{Backtest: b, report: report, folder: newFolder(ctx), judges: []*judge{{early: map[event.ID]bool{}}}}
+	h := &History{Backtest: b, report: report, folder: newFolder(ctx), gaveUp: givingUp{}, judges: []*judge{{early: map[event.ID]bool{}}}}
 	if b.Against != nil {
 		h.judges, h.differ = append(h.judges, &judge{isOld: true, early: map[event.ID]bool{}}), differences{}
 	}
@@ -91,6 +95,7 @@ func (h *History) Monitor() *monitor.Monitor { return &h.judges[0].monitor }
 // Begin starts a key.
 func (h *History) Begin(entity, key string, c *Coverage) error {
 	h.begun, h.undecided, h.hindsight, h.exposure = false, false, h.hindsight[:0], exposure{Coverage: c, pending: h.Timeouts.Pending}
+	clear(h.gaveUp)
 	for i, j := range h.judges {
 		j.rules, j.data, j.keySize = [...]*rules.Set{h.Rules, h.Against}[i].Entity(entity), append(j.data[:0], key...), int32(len(key))
 		if j.hash = uint64(i); j.rules == nil {
@@ -112,6 +117,8 @@ func (h *History) Add(e *event.Event, arrived time.Time) error {
 	h.window, h.arrivals = append(h.window, *e), append(h.arrivals, clockOf(arrived))
 	if last := len(h.window) - 1; e.Source != "" {
 		h.window[last].Emitted = max(h.arrivals[last]-e.Age, 1)
+	} else if e.Type == GaveUpType {
+		h.gaveUp.add(e, h.arrivals[last])
 	}
 	if len(h.window) < windowEvents {
 		return nil
@@ -144,6 +151,10 @@ func (h *History) isOpen() bool {
 
 func (h *History) foldFirst(count int) error {
 	h.lookAhead()
+	h.gaveUp.forget(h.arrivals[0] - h.Timeouts.Pending)
+	for _, j := range h.judges {
+		j.unweighed = 0
+	}
 	for i := range count {
 		now := h.arrivals[i]
 		h.expire(min(now, h.exposure.through)-timeoutLag, h.heard[i])
@@ -162,6 +173,7 @@ func (h *History) foldFirst(count int) error {
 
 // lookAhead works out all that depends on the later events in the window.
 func (h *History) lookAhead() {
+	h.horizon = h.arrivals[len(h.arrivals)-1]
 	from, resumes := 0, false
 	for i := range h.window {
 		// A generation is sent once the earlier ones are stored, so only the nodes' clocks can have put it before them.
@@ -194,6 +206,7 @@ func (h *History) take(e *event.Event, now time.Duration) error {
 			continue
 		}
 		h.noteEarly(j, e, now)
+		j.unweighed = min(j.unweighed, now+h.Timeouts.Pending)
 		m := &j.monitor
 		if m.SetTime(now); crossed {
 			m.Mark(verdict.Dropped, "the archive has a gap among the key's events, and may have missed some")
@@ -233,7 +246,12 @@ func (h *History) expire(until, heard time.Duration) {
 		for last := time.Duration(0); j.rules != nil; {
 			m := &j.monitor
 			m.TakeLate()
+			h.folder.inHand = &j.slot
 			due := m.Summary().Deadline
+			if due != 0 && j.unweighed <= due && due <= until {
+				h.waitAsCluster(j)
+				due = m.Summary().Deadline
+			}
 			if due == 0 || due > until || due == last {
 				break
 			}
@@ -244,7 +262,7 @@ func (h *History) expire(until, heard time.Duration) {
 			case hindrance == UnheardType && h.settlesAsCluster(j.rules):
 				hearing.Through = 0
 			}
-			h.folder.inHand, last = &j.slot, due
+			last = due
 			m.Hear(hearing)
 			m.Expire(due)
 			h.give(j, max(due, h.exposure.last))

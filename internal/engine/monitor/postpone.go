@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/instance"
+	"rove.example/rove/internal/model/event"
 )
 
 // Rewind moves every deadline back by so much, for a clock that has gone back. It rewrites the whole state.
@@ -46,11 +47,40 @@ func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {
 // ExtendWaits lets the unready events whose deadlines lie between two times wait until the second, but none for over most in all.
 // It rewrites the whole state if there are any.
 func (m *Monitor) ExtendWaits(from, until, most time.Duration) {
+	m.extendWaits(func(w *waiter) time.Duration {
+		if w.deadline < from {
+			return 0
+		}
+		return min(until-w.deadline, most-w.extended)
+	})
+}
+
+// Wait is that of an unready event.
+type Wait struct {
+	ID       event.ID // valid only during the call
+	Deadline time.Duration
+	Extended time.Duration // how much of that has been added
+	// Trigger is the event's type, if it is a trigger.
+	Trigger string
+}
+
+// ExtendEachWait lets each unready event wait until a time of its own. It rewrites the whole state if any moves.
+func (m *Monitor) ExtendEachWait(until func(Wait) time.Duration) {
+	m.extendWaits(func(w *waiter) time.Duration {
+		wait := Wait{ID: m.history.id(w.at), Deadline: w.deadline, Extended: w.extended}
+		if typ := new(codec.NewReader(m.log[w.body.start:])).Uint(); w.trigger && typ > 0 {
+			wait.Trigger = m.rules.Types[typ-1].Name
+		}
+		return until(wait) - w.deadline
+	})
+}
+
+func (m *Monitor) extendWaits(extension func(*waiter) time.Duration) {
 	moved := false
 	for i := range m.waiting.waiters {
-		if w := &m.waiting.waiters[i]; w.deadline >= max(from, 1) && w.deadline < until && w.extended < most {
-			by := min(until-w.deadline, most-w.extended)
-			w.deadline, w.extended, moved = w.deadline+by, w.extended+by, true
+		if w := &m.waiting.waiters[i]; w.deadline != 0 {
+			by := max(extension(w), 0)
+			w.deadline, w.extended, moved = w.deadline+by, w.extended+by, moved || by > 0
 		}
 	}
 	if moved {

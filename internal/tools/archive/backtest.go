@@ -253,11 +253,13 @@ func (r *jobReader) parseMark(line []byte, a *arrival) error {
 		} else if strings.Contains(v.Message, monitor.NotAllHeard) {
 			a.Type = check.UnheardType
 		}
-		if v.Trigger.Seq > 0 && !v.Settled {
-			a.After = []event.ID{v.Trigger}
-		}
+	case v.Reason == verdict.MissingEvent:
+		a.Entity, a.Key, a.Type = v.Entity, v.Key, check.GaveUpType
 	default:
 		a.Entity, a.Key, a.Type = v.Entity, v.Key, check.SuspectedType
+	}
+	if v.Trigger.Seq > 0 && !v.Settled {
+		a.After = []event.ID{v.Trigger}
 	}
 	return nil
 }

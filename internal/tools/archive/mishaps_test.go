@@ -2,7 +2,6 @@ package archive
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -19,7 +18,6 @@ import (
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/durable"
-	"rove.example/rove/internal/verify/known"
 )
 
 func (a *archiving) ship(m *machine, number int) {
@@ -185,20 +183,27 @@ func TestDoubtSettlesAgainOnceAllAreHeard(t *testing.T) {
 	}
 }
 
-// A cluster that is given such old events waits longer for a missing one.
+// A cluster that is given such old events waits longer for a missing one, and says when it gives up.
 func TestABacktestWaitsForASenderThatIsCatchingUp(t *testing.T) {
-	dir := t.TempDir()
-	r := newRecording(t, dir, cluster.Part{})
-	all, _ := order(1, true, 0)
-	r.add(dawn, all[2])
-	for i, after := range []time.Duration{25 * time.Second, 40 * time.Second} {
-		all[i].Age = after
-		r.add(dawn.Add(after), all[i])
+	const passed, missing = "map[order satisfied match:1] <nil>", "map[order inconclusive missing_event:2] <nil>"
+	for gaveUp, want := range map[time.Duration]string{0: passed, 31 * time.Second: missing, 39 * time.Second: missing} {
+		dir := t.TempDir()
+		r := newRecording(t, dir, cluster.Part{})
+		all, v := order(1, true, 0)
+		r.add(dawn, all[2])
+		for i, after := range []time.Duration{25 * time.Second, 40 * time.Second} {
+			all[i].Age = after
+			r.add(dawn.Add(after), all[i])
+		}
+		if gaveUp != 0 {
+			var run verdictRun
+			v.Outcome, v.Reason, v.UnixMilli = verdict.Inconclusive, verdict.MissingEvent, dawn.Add(gaveUp).UnixMilli()
+			run.add(&v, verdict.AppendJSON(nil, &v))
+			must(t, r.takeVerdicts(run, "", dawn))
+		}
+		r.commitAt(dawn.Add(10 * time.Minute))
+		if got := outcomesOf(t, dir, time.Time{}); got != want {
+			t.Errorf("the cluster gave up after %v: %s", gaveUp, got)
+		}
 	}
-	r.commitAt(dawn.Add(10 * time.Minute))
-	var broken error
-	if got := outcomesOf(t, dir, time.Time{}); got != "map[order satisfied match:1] <nil>" {
-		broken = errors.New(got)
-	}
-	known.Bug(t, broken, "missing_event")
 }
