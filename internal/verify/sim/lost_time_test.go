@@ -2,8 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 // pausedVoters has stored a trigger, and then paused all voters but one until its answer is late.
@@ -100,4 +103,38 @@ func TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes(t *testi
 			t.Errorf("with a restart: %v: %v", restarts, err)
 		}
 	}
+}
+
+// The restarted voter's time lacks the moment for which it was dead. The first to wake has missed its term, and so slows down to that.
+func TestALateAnswerDoesNotPassAfterANewLeaderDiesBrieflyBesideTwoPausedVoters(t *testing.T) {
+	t.Parallel()
+	const within = 10 * time.Second
+	run := func(dead time.Duration) error {
+		s := newStage(t, 3, 1)
+		s.putRules(strings.Replace(raceRules, raceWithin.String(), within.String(), 1))
+		first := s.Node(s.Nodes[0].Core.Control().Leader())
+		s.ack(first, askEvent)
+		asked := s.Now
+		first.Pause(true)
+		s.Run(time.Second)
+		others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == first })
+		leader, second := others[0], others[1]
+		if leader != s.Node(leader.Core.Control().Leader()) {
+			leader, second = second, leader
+		}
+		second.Pause(true)
+		s.Run(300 * ms)
+		leader.Kill()
+		s.Run(dead)
+		leader.Start()
+		s.Run(2 * time.Second)
+		wake(first)
+		s.Run(time.Second)
+		wake(second)
+		return s.answerPassesAt(first, asked+within+2*promisedSlack-s.Now)
+	}
+	if err := run(2 * time.Second); err != nil {
+		t.Error(err)
+	}
+	known.Bug(t, run(800*ms), "has passed")
 }
