@@ -67,3 +67,49 @@ Refusals are another 5 points, and the collector 3.
 One home fired all its due deadlines before the next began, so the last had its earliest ones wait for the whole flood. Homes now go in the order of how far each has come. That can gain at most the time over which the deadlines are spread.
 
 A deadline takes 36 to 50 µs over all nodes, of which the store has nearly half. Its one subscriber takes 2.5 µs on one goroutine, which caps a flood at about 400,000 a second.
+
+## Results
+
+All runs had 32 quiet cores and one disk, and every verdict was right. Each cluster had three cores for its five nodes. Its victim got no events.
+
+| at 80% of the capacity | capacity, events/s | slowest verdict, s |
+|---|---|---|
+| `12a2a419`, for 45 s, with one core for the load and two other benchmarks beside it | 61,000 | kill: 1.4, 0.7, 3.3; pause: 0.8, 1.5, 2.3 |
+| `92521ebb`, the same, alternating with that | 70,000 | kill: 7.5, 2.0, 2.2; pause: 7.5, 1.7, 0.6 |
+| `75b14459`, for 180, 60 and 60 s, with two cores for the load and no other benchmark | 55,000 | kill: 0.42, 0.50, 0.36; pause: 0.72, 0.56, 0.31; cut: 0.59, 0.51, 0.30 |
+
+**The last row meets the aim, and the second does not.** The first two rows' capacities were measured with no other benchmark running, so their loads were probably over 80% of what was left, and the second's was a seventh higher. They show no gain.
+The last row ran on another virtual machine, with one measurement of the capacity for all nine runs, and the old build did not run beside it. So we have not shown how much of it is this change's. Its copies were restored within 20 to 30 s, and no node passed 230 MiB.
+
+These ran side by side on one machine, old and new alternately.
+
+| | `12a2a419` | `75b14459` | aim |
+|---|---|---|---|
+| longest wait at 33,000 events/s after a kill, ms | 114, 109, 101 | 118, 105, 122 | 150 |
+| after [a pause](bugs/a-paused-voter-held-answers-up.md) | 219, 207, 219 | 112, 111, 102 | 150 |
+| after a cut | 197, 141, 167 | 151, 112, 131 | 150: missed once |
+| small posts at twice the capacity, thousand events/s carried | 48, 60, 53 | 52, 61, 53 | |
+| that in % of the mean capacity before and after | 94, 102, 84 | 78, 89, 75 | 90: missed |
+| a million deadlines on 16 cores, s late | 4.7, 3.7, 4.3 | 4.0, 3.6, 3.8 | 3: missed |
+| a second million, in the new build with twice the window | 4.2, 3.9, 3.8 | 3.0, 3.6, 3.4 | |
+| other keys' p99 beside that, ms | 54, 59, 56 | 87, 1,050, 105 | 100 |
+
+**The lane's new connections show no gain.** The capacity rose and the rate in a backlog did not, so the costs of refusals and connections now weigh more. They are the next bottleneck there.
+The flood of deadlines is bound by its window of 512 for a node, which leaves 6 of 16 cores idle. Twice that gains a tenth and breaks the bound on other keys, so it stays. A deadline must become cheaper, and its four rows on each of three disks are where to begin.
+
+Sixty processes on three busy cores lost a zone with a slowest verdict of 0.27 s, and of 0.17 s when the cut spread. That is one run of each.
+
+## An hour
+
+`bench/soak --live 2000000 --rate 4000 --churn 7m --node-arg=--retain=5m fill soak` ran on two cores of a busy machine, with its disks in memory, once for each build. Seven nodes were replaced.
+
+| minutes with no replacement | `12a2a419`: µs an event | largest node, MiB | `92521ebb`: µs | MiB |
+|---|---|---|---|---|
+| 1 to 6 | 290 to 344 | 180 to 182 | 305 to 332 | 165 to 169 |
+| 9 to 14 | 307 to 349 | 186 to 189 | 321 to 346 | 172 to 178 |
+| the last 14 | 348 to 405 | 178 to 188 | 290 to 428, with a median of 364 | 165 to 172 |
+
+Heap profiles showed nothing that grows. The CPU that was added is the erasures' and the sweeps'. With so short a retention an erasure rewrites all tables every few minutes, and those grew from 1.4 to 2.5 GB, since the sleepers keep every event and verdict.
+Each replacement still made deadlines 6 s late, as [a node's restart](../docs/internals/deadlines.md#watermarks) does by design.
+
+The old stalls of 43 to 90 s came in builds that did not yet apply a promoted spare's log, so this does not explain them.
