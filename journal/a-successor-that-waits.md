@@ -70,7 +70,7 @@ A deadline takes 36 to 50 µs over all nodes, of which the store has nearly half
 
 ## Results
 
-All runs had 32 quiet cores and one disk, and every verdict was right. Each cluster had three cores for its five nodes. Its victim got no events.
+All runs had 32 quiet cores and one disk, and every verdict was right. What is called `75b14459` here is that commit before its last rebase, which brought some small changes to other parts. Each cluster had three cores for its five nodes. Its victim got no events.
 
 | at 80% of the capacity | capacity, events/s | slowest verdict, s |
 |---|---|---|
