@@ -33,7 +33,7 @@ One wakes and elects it. The starter takes no time from a clock that has shown a
 **Fix.** A starter remembers how long it has stood still while it ran. Once it hears a process whose clock has shown a gap, it counts that time, up to that process's own. A leap can thus add no more than the starter's clock has measured.
 If a paused process survives the others' power cut, the time for which a starter waited for them now counts too, as it already did beside a process that worked on. That can give an `overdue`, and never a pass.
 
-**What is left.** With the fix, 15 of 9,000 such scripts lost 0.3 to 0.9 s, and none lost more. In the one that we traced, that was the time for which the restarted voter had been dead. It had led a term that the first to wake had missed, so that one slowed down to its time.
-This is open (`TestALateAnswerDoesNotPassAfterANewLeaderDiesBrieflyBesideTwoPausedVoters`). The narrower oracle saw no late answer pass in 4,000 seeds.
+**The time for which it was dead.** With that fix alone, 15 of 9,000 such scripts lost 0.3 to 0.9 s, and none lost more. In the one that we traced, that was the time for which the restarted voter had been dead. It had led a term that the first to wake had missed, so that one slowed down to its time.
+A gap is over a second, so a leap would leave a clock that far ahead. The starter therefore takes the whole time of a clock that is less far ahead (`TestALateAnswerDoesNotPassAfterANewLeaderDiesBrieflyBesideTwoPausedVoters`). Before that change, the narrower oracle saw no late answer pass in 4,000 seeds.
 
 **Tests.** `TestTimeWithoutMostVotersCountsUnlessTheyRestartAlone` has six ways for a pause to end in which it counts, and `TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause` the one in which it can't. `TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes` has the bug.

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // pausedVoters has stored a trigger, and then paused all voters but one until its answer is late.
@@ -105,7 +103,7 @@ func TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes(t *testi
 	}
 }
 
-// The restarted voter's time lacks the moment for which it was dead. The first to wake has missed its term, and so slows down to that.
+// The restarted voter's time lacks the moment for which it was dead. The first to wake has missed its term.
 func TestALateAnswerDoesNotPassAfterANewLeaderDiesBrieflyBesideTwoPausedVoters(t *testing.T) {
 	t.Parallel()
 	const within = 10 * time.Second
@@ -133,8 +131,9 @@ func TestALateAnswerDoesNotPassAfterANewLeaderDiesBrieflyBesideTwoPausedVoters(t
 		wake(second)
 		return s.answerPassesAt(first, asked+within+2*promisedSlack-s.Now)
 	}
-	if err := run(2 * time.Second); err != nil {
-		t.Error(err)
+	for _, dead := range []time.Duration{2 * time.Second, 800 * ms} {
+		if err := run(dead); err != nil {
+			t.Errorf("dead for %v: %v", dead, err)
+		}
 	}
-	known.Bug(t, run(800*ms), "has passed")
 }
