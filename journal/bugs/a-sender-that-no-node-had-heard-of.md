@@ -30,3 +30,5 @@ Seed 686 still failed under that oracle, and was a bug. A sender had named itsel
 The heirs' copies of the names could not replace that, since they are up to half a second old and are only in memory.
 
 **Test.** `TestNoDoubtSettlesPastACutOffSenderWhoseNodeHasLostItsDisk`.
+
+**What the fix cost elsewhere.** `rove token` fails for as long, and at first said only that a sender was given up, even for a key that was unknown, expired or pending. `TestAnIncidentIsClosed` showed that. It now names the key's own cause first.

@@ -70,7 +70,7 @@ const (
 	ExpiredKey NoToken = "this key has expired, and its events are forgotten"
 	PendingKey NoToken = "this key is pending: it waits for an event, or for a doubt to settle"
 	Unheard    NoToken = "a node, sender or relay has not been heard, and may still hold events of this key"
-	GivenUp    NoToken = "a node or sender has just been given up, perhaps with events of this key. A further call goes on without it"
+	GivenUp    NoToken = "a node or sender has just been given up, perhaps with events of this key. A later call goes on without it, after --pending-timeout at most"
 )
 
 func (e NoToken) Error() string { return string(e) }

@@ -27,10 +27,8 @@ func (c *Calls) Frontier(entity, key string, done func([]event.ID, error)) {
 func (c *Calls) tickFrontiers() {
 	c.frontiers = slices.DeleteFunc(c.frontiers, func(f *frontier) bool {
 		switch hearing := c.env.Watermarks.Heard(f.name).Of(f.askedAt); {
-		case hearing == cluster.AllHeard:
-			c.askFrontier(f)
-		case hearing == cluster.NeverHeard:
-			f.done(nil, request.GivenUp)
+		case hearing == cluster.AllHeard, hearing == cluster.NeverHeard:
+			c.askFrontier(f, hearing == cluster.NeverHeard)
 		case c.env.Now >= f.askedAt+giveUpAfter:
 			f.done(nil, request.Unheard)
 		default:
@@ -40,7 +38,8 @@ func (c *Calls) tickFrontiers() {
 	})
 }
 
-func (c *Calls) askFrontier(f *frontier) {
+// askFrontier prefers the key's own refusal, which a further call would meet too.
+func (c *Calls) askFrontier(f *frontier, givenUp bool) {
 	e := &errand{call: call{giveUp: f.askedAt + giveUpAfter}, shard: c.env.View.ShardOf(f.name), kind: peerproto.KindFrontier, body: codec.Bytes(nil, f.name)}
 	e.done = func(r *codec.Reader) {
 		var answer peerproto.Frontier
@@ -48,6 +47,8 @@ func (c *Calls) askFrontier(f *frontier) {
 			f.done(nil, request.ErrUnavailable)
 		} else if answer.Read(r); answer.Refusal != "" {
 			f.done(nil, answer.Refusal)
+		} else if givenUp {
+			f.done(nil, request.GivenUp)
 		} else {
 			f.done(answer.Events, r.Err())
 		}
