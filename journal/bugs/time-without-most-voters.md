@@ -34,6 +34,7 @@ One wakes and elects it. The starter takes no time from a clock that has shown a
 If a paused process survives the others' power cut, the time for which a starter waited for them now counts too, as it already did beside a process that worked on. That can give an `overdue`, and never a pass.
 
 **The time for which it was dead.** With that fix alone, 15 of 9,000 such scripts lost 0.3 to 0.9 s, and none lost more. In the one that we traced, that was the time for which the restarted voter had been dead. It had led a term that the first to wake had missed, so that one slowed down to its time.
-A gap is over a second, so a leap would leave a clock that far ahead. The starter therefore takes the whole time of a clock that is less far ahead (`TestALateAnswerDoesNotPassAfterANewLeaderDiesBrieflyBesideTwoPausedVoters`). Before that change, the narrower oracle saw no late answer pass in 4,000 seeds.
+We first had the starter take the whole time of a clock that is under a second ahead, since a leap is longer. That left 4 of the 9,000, in which a pause was too short to show as a gap.
+Now no clock slows down to that of a node which is only starting, and that alone left none (`TestALateAnswerDoesNotPassAfterANewLeaderDiesBrieflyBesideTwoPausedVoters`). Before that change, the narrower oracle saw no late answer pass in 4,000 seeds.
 
 **Tests.** `TestTimeWithoutMostVotersCountsUnlessTheyRestartAlone` has six ways for a pause to end in which it counts, and `TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause` the one in which it can't. `TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes` has the bug.
