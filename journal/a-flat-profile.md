@@ -96,7 +96,19 @@ These are three alternating runs on 32 cores, without and with all six, **so wit
 
 A quiet pair of profiled runs gave 25.6 and 25.2 by stream, and 34.1 and 33.9 by library. By those and the runs without a star, the gain is about 9% where the rows don't fit the cache, and 2% where they do, before the bells went. The rate did not change.
 
-The final build was compared only in pairs. Wide forks and endless keys were not measured.
+The final build, without the bells, then ran the same way. The machine was noisy throughout, and twice as noisy for the old build, so these overstate the gain.
+
+| nodes' µs an event | before | after |
+|---|---|---|
+| `stream-full` | 28.4, 26.1, 27.9 | 24.3, 24.9, 26.2 |
+| the same, thousand events/s | 488, 681, 473 | 733, 670, 541 |
+| `client-full` | 36.4, 32.9, 36.9 | 33.4, 35.4, 29.8 |
+| the same, thousand events/s | 313, 393, 289 | 345, 292, 415 |
+| `stream-full --live 300000` | 36.7, 44.0, 32.4 | 33.5, 29.2, 28.1 |
+| filling two million sleeping monitors | 32, 34, 28 | 26, 25, 26 |
+| waking them at full speed | 57, 67, 58 | 51, 44, 50 |
+
+Pairs are the steadier measure. Wide forks and endless keys were not measured.
 
 | load | CPU for an event, after over before |
 |---|---|
@@ -105,7 +117,7 @@ The final build was compared only in pairs. Wide forks and endless keys were not
 | `shared-key`, five pairs | 0.99 |
 | sleeping monitors, five pairs: `fill`, `full` and `calm` | 0.93, 0.93 and 0.90 |
 
-So **where the rows fit the cache, there is no gain beyond the noise.**
+So **where the rows fit the cache, one core shows no gain beyond the noise,** and 32 show about 5% between the best runs.
 
 ## The sleeping monitors' 6%
 
