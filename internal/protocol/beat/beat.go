@@ -45,6 +45,8 @@ const (
 	steppingInputs, quietBeats = 10, 4
 	// A node that is off the beat and has crowdInputs in a tick begins its iterations at least leastStride apart.
 	crowdInputs, leastStride = 60, 400 * time.Microsecond
+	// A longer stride than freeStride is earned by the inputs of the iteration before it, since the crowd may have gone. In a crowd it can double each time.
+	freeStride, stridePerInput = 2500 * time.Microsecond, 2 * limits.Tick / crowdInputs
 )
 
 // Haste is how many more frames may pass on that a sender waits.
@@ -70,7 +72,7 @@ type Beat struct {
 	hurriedSince time.Duration
 
 	steppingUntil, countedFrom time.Duration
-	inBeat, inTick             int // inputs
+	inBeat, inTick, inLast     int // inputs, the last in an iteration
 	inputAt                    time.Duration
 	crowded                    bool
 }
@@ -147,7 +149,7 @@ func (b *Beat) Leg() time.Duration { return b.leg }
 
 // NoteInput counts a frame of the shards' protocol, or a batch of events.
 func (b *Beat) NoteInput(now time.Duration) {
-	b.inTick, b.inputAt = b.inTick+1, now
+	b.inTick, b.inLast, b.inputAt = b.inTick+1, b.inLast+1, now
 	if now >= b.countedFrom+b.period {
 		b.countedFrom, b.inBeat = now, 0
 	}
@@ -243,6 +245,7 @@ type Pause struct {
 
 // After returns the pause after an iteration that began at a time, and had its inputs by now. Off the beat, a crowded node keeps to a stride.
 func (b *Beat) After(began, now, stride time.Duration) Pause {
+	stride, b.inLast = min(stride, max(freeStride, time.Duration(b.inLast)*stridePerInput)), 0
 	switch fed := b.inputAt >= began; {
 	case b.Stepping(now):
 		return b.afterStep(now, fed)

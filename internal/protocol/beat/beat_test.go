@@ -104,3 +104,19 @@ func TestThePeriodGivesWayToTheRestOfAVerdictsWait(t *testing.T) {
 		}
 	}
 }
+
+func TestALongStrideIsEarnedByTheInputsBeforeIt(t *testing.T) {
+	const stride = limits.Tick
+	b, now := New(0), time.Second
+	rest := func(inputs int) time.Duration {
+		for range inputs {
+			b.NoteInput(now)
+		}
+		return b.After(now, now, stride).Rest - now
+	}
+	rest(crowdInputs)
+	b.Tick(now, Place{Large: true})
+	if crowd, lone := rest(crowdInputs), rest(1); crowd != stride || lone > freeStride {
+		t.Errorf("the node rests for %v in a crowd, and for %v after one input", crowd, lone)
+	}
+}
