@@ -130,3 +130,20 @@ So **where the rows fit the cache, one core shows no gain beyond the noise,** an
 | `15028627` over `1e87448b`, five pairs | 0.95 | 0.97 | 0.88 |
 
 The last row is three changes to the store that came between those commits. If the earlier comparison's old build had them and its new one did not, that would explain it. We could not confirm that, and did not repeat it on 32 cores.
+
+## Beside the release, before these changes
+
+The manual has the present figures of this comparison. These are the earlier ones, with the beat and rounds, in three alternating runs on 32 quiet cores.
+
+| scenario | figure | `5a0151f3` | `75263b77` |
+|---|---|---|---|
+| `stream-full` | thousand events/s | 626, 619, 615 | 814, 764, 747 |
+| | the nodes' CPU for an event, µs | 34, 34, 34 | 25, 26, 26 |
+| `client-full` | thousand events/s | 289, 299, 279 | 412, 407, 377 |
+| | the nodes' CPU for an event, µs | 52, 51, 54 | 31, 32, 33 |
+| | largest node, MiB | 169, 175, 166 | 233, 233, 232 |
+| `kill` | the nodes' CPU for an event, µs | 171, 184, 189 | 44, 47, 54 |
+| | p99 before the fault, ms | 18, 18, 20 | 57, 59, 62 |
+| | the longest wait, ms | 134, 141, 142 | 103, 94, 100 |
+| `pause` | the same | 276, 190, 280 | 210, 183, 192 |
+| `cut` | the same | 343, 306, 290 | 191, 193, 202 |
