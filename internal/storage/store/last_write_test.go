@@ -63,3 +63,19 @@ func TestDamageToAWriteJustBeforeACrashIsLogged(t *testing.T) {
 		t.Errorf("the log is: %s", &log)
 	}
 }
+
+// The syncer's own goroutine sleeps through a sync that its caller makes.
+func TestACallersSyncIsVouchedForAfterALongRest(t *testing.T) {
+	t.Parallel()
+	s := must(reopen(t.TempDir(), Options{segmentBytes: 64 << 10}))
+	defer s.Close()
+	time.Sleep(2 * minRest)
+	s.AppendWAL([]byte("an acknowledged record"))
+	s.Gather()
+	s.Sync(func(disk.Position) {})
+	for deadline := time.Now().Add(time.Minute); s.wal.head.Load() == blockio.BlockBytes; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("no frame follows the record's")
+		}
+	}
+}

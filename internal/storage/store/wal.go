@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/sys/bell"
@@ -151,6 +152,7 @@ func (w *wal) run(head int64) {
 		}
 	})
 	w.syncer = &syncer{wal: w, ready: ready, buf: make([]byte, maxFrameBytes)}
+	w.syncer.rest = time.AfterFunc(time.Hour, w.syncer.vouch)
 	w.workers.Go(func() {
 		defer close(stop)
 		w.syncer.run()
