@@ -19,6 +19,7 @@ const maxPassed = 1 << 14
 type writer struct {
 	name      string
 	stream    request.Writer
+	displaced []request.Writer // streams that claimed it earlier, and have not ended
 	claimedAt time.Duration
 	renewAt   time.Duration
 	desks     [2]cluster.NodeID
@@ -40,7 +41,7 @@ type writers struct {
 	next   uint64
 }
 
-// Claim has the questions for a name go to a stream, until it is released or another claims the name.
+// Claim has the questions for a name go to a stream, until it is released or another claims the name. An ending stream's claim can come last.
 func (n *Notes) Claim(name string, stream request.Writer) {
 	all := &n.writers
 	w := all.byName[name]
@@ -51,14 +52,25 @@ func (n *Notes) Claim(name string, stream request.Writer) {
 		w = &writer{name: strings.Clone(name)}
 		all.byName[w.name], all.all = w, append(all.all, w)
 	}
+	if w.forget(stream); w.stream != nil && w.stream != stream {
+		w.displaced = append(w.displaced, w.stream)
+	}
 	w.stream, w.claimedAt = stream, n.env.Now
 	n.tellDesks(w, false)
 }
 
-// Release forgets a stream that has ended.
+func (w *writer) forget(stream request.Writer) {
+	w.displaced = slices.DeleteFunc(w.displaced, func(s request.Writer) bool { return s == stream })
+}
+
+// Release forgets a stream that has ended. Its name goes back to the last one that it displaced.
 func (n *Notes) Release(stream request.Writer) {
 	all := &n.writers
 	all.all = slices.DeleteFunc(all.all, func(w *writer) bool {
+		if w.forget(stream); w.stream == stream && len(w.displaced) > 0 {
+			w.stream = w.displaced[len(w.displaced)-1]
+			w.forget(w.stream)
+		}
 		if w.stream == stream {
 			delete(all.byName, w.name)
 			n.tellDesks(w, true)

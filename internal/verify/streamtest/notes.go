@@ -14,7 +14,7 @@ const noteWait = 10 * time.Second
 
 // notes is what a node knows of references. It asks for every event anew, and caches nothing.
 type notes struct {
-	writers   map[string]*clientproto.Conn
+	writers   map[string][]*clientproto.Conn         // in the order of their claims
 	stored    map[event.Reference][]clientproto.Part // with no mark
 	replies   map[uint64]chan clientproto.Reply
 	questions uint64
@@ -29,7 +29,7 @@ type eventName struct {
 
 func newNotes() notes {
 	return notes{
-		writers: map[string]*clientproto.Conn{}, stored: map[event.Reference][]clientproto.Part{},
+		writers: map[string][]*clientproto.Conn{}, stored: map[event.Reference][]clientproto.Part{},
 		replies: map[uint64]chan clientproto.Reply{}, resolved: map[eventName]func() []event.ID{},
 	}
 }
@@ -38,7 +38,7 @@ func newNotes() notes {
 func (n *Node) takeNotes(conn *clientproto.Conn, kind clientproto.Kind, payload []byte, answer func(clientproto.Result, string)) error {
 	switch kind {
 	case clientproto.Writer:
-		n.writers[string(payload)] = conn
+		n.writers[string(payload)] = append(n.writers[string(payload)], conn)
 	case clientproto.Farewell:
 		n.farewells++
 	case clientproto.Replies:
@@ -70,9 +70,11 @@ func (n *Node) noteOf(ref event.Reference, e *event.Event) []clientproto.Part {
 		n.mu.Lock()
 		n.questions++
 		n.replies[n.questions] = replied
-		if conn := n.writers[ref.Writer]; conn != nil {
+		for _, conn := range slices.Backward(n.writers[ref.Writer]) { // as a node does, it asks the last that has not ended
 			question := clientproto.AppendQuestion(nil, &clientproto.Question{ID: n.questions, Reference: ref, Entity: e.Entity, Key: e.Key})
-			_, _ = conn.Write(clientproto.AppendFrame(nil, clientproto.Questions, question)) // a broken stream gives no reply
+			if _, err := conn.Write(clientproto.AppendFrame(nil, clientproto.Questions, question)); err == nil {
+				break
+			}
 		}
 		n.mu.Unlock()
 		select {
