@@ -18,7 +18,8 @@ type Key struct {
 //
 //	{"order": "O1", "keys": {"order": ["O1"], "parcel": ["P1", "P2"]}}
 //
-// An entity has an attribute of its own only if it has just one of the keys.
+// An entity has an attribute of its own only if it has just one of the keys. "keys" lists them all, in the order given.
+// A key that is given twice counts once.
 func (c *Client) EmitAll(ctx context.Context, keys []Key, eventType string, attrs ...Attr) context.Context {
 	ctx, _ = ensureFlow(ctx)
 	keys, attrs = nameEachOther(keys, attrs)
