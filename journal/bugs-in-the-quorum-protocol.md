@@ -1,7 +1,7 @@
 # Bugs in the quorum protocol
 
 The protocol was attacked in the simulator after it was written, with sicker machines, forced takeovers, and two new
-checks against what the disks have synced (see [the simulator](../docs/internals/simulator.md)). Those two checks found
+checks against what the disks have synced (see [the simulator](../docs/internals/testing.md#the-simulator)). Those two checks found
 no bug, though they find eight planted ones within ten seeds. The bugs lay around the core: in repairs, in what counts as
 an empty disk, and in overload. All times and sizes here are simulated.
 

@@ -50,3 +50,16 @@ A key whose first archived event comes after a gap may have begun in it. Unless 
 The cure is for hosts to log each monitor's birth. That is one more record for each key on the path of events, and was not built.
 
 A backtest [waits for a missing event as long as the cluster did](bugs/backtest-gives-up-before-the-cluster.md). It still counts an outage of the whole cluster towards a rule's own times, while the cluster's clock stands. That would need the cluster's time in the trace log.
+
+## Figures at `684023ea`
+
+`bench/archive.sh` measured these on the [Kestrel workload](../docs/operating/load.md), in three runs on a machine of 32 cores. Every backtest of a live run gave exactly the cluster's verdicts.
+
+| case | result |
+|---|---|
+| One archiver at 100,000 events/s | It stays within 2 s, on 0.8 cores and 240 MiB. The nodes use a sixth more CPU. An event of 700 bytes takes 43. |
+| Two parts at 250,000 events/s | Each stays within 2.1 s. |
+| A backtest on 16 cores | 1.0 to 1.9 million events/s for a week of 34 million, 1.4 to 1.7 for a day, and 0.05 s for 1,000 events. |
+| Its memory | 214 to 222 MiB for that day, and 214 to 224 MiB for the week. |
+
+The slowest run lost cores to its host. One key is always judged by one core.

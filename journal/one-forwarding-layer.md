@@ -5,7 +5,7 @@
 [On 500 real machines](where-the-time-goes.md), the cluster fell behind at 500,000 events a second with its holders two thirds idle, and one-core hosts carried each other's frames twice over.
 [The ferry](ferry.md) and [hubs](hubs-under-a-sudden-load.md) had turns, paces, echoes, advice by event type and nudges, in five packages. [Sending ahead](sending-ahead.md) had already gone.
 
-[Routing](../docs/internals/routing.md#gateways) describes what replaced them. It has two invariants, which `TestForwardingIsBoundedAndOutlastsAnyOneFault` checks on random clusters:
+[Routing](../docs/internals/mechanisms.md#routing) describes what replaced them. It has two invariants, which `TestForwardingIsBoundedAndOutlastsAnyOneFault` checks on random clusters:
 a link carries one bundle in a stride at any rate, and a frame arrives once, within three strides, beside any one broken node or link. The change deleted 1,315 lines and added 583, without tests.
 
 ## The model

@@ -27,7 +27,7 @@ The nodes still take about a quarter more CPU, and a verdict now also carries it
 
 ## Only violations
 
-`fd5eef8` kept a list of them in memory. The [catalog's](../docs/internals/mechanisms.md#the-catalog) spans outlast a change of home, but are read from the store.
+`fd5eef8` kept a list of them in memory. The [catalog's](../docs/internals/mechanisms.md#the-others) spans outlast a change of home, but are read from the store.
 Reading near spans as one took a listing from 0.32 s to 0.28 in one comparison, which later runs did not confirm, so it was dropped.
 
 We took the first guess, a seek in every young table, for the whole cause. A profile showed more time in stepping than in seeking. A span ran from a block's first violation to its last,

@@ -29,3 +29,18 @@ Two sizes a minute apart say little, since merges and erasures make a saw's teet
 
 We wanted one figure for the level. It depends on the share of keys that never end, which stay 30 times as long, and on when the load began. The cluster's age is wrong for the second whenever the load came later, and nothing knows the first.
 A range needs neither. Its low end is the growth times the shortest retention, and its high end today's size plus the growth times the longest. It is wide on the first day, and holds in a model with 0, 10 and 100% of such keys. No real cluster has run for long enough to check it.
+
+## The formula behind the manual's sizes
+
+Each of N nodes with shards stores about this many bytes, where R is `--retain` and I is `--retain-idle`, in days. If entities [set their own](../docs/reference/rules.md#retention), add up the first two lines for each entity:
+
+```
+(keys a day × 1.5 R + keys that have not ended) × (2 S + 3 H + 3 V) / N    monitors and verdicts
++ keys a day × 1.2 I × 3 × 12 / N                                          tombstones
++ events of live and kept keys that have over 256 × 3 × 17 / N             digests
++ past sources of keys that have over 10,000 events × 3 × 100 / N          rows
++ 175 MiB + --trace-size                                                   WAL, hot files and trace log
+```
+
+S is the size of a monitor's state, H that of its name plus about 30, and V that of its verdicts, at about 50 bytes each plus the name and the message.
+Compression makes the first line smaller, by about 60% for the parcels of `rove load`. `rove_store_bytes` and `rove_trace_bytes` give the real sizes.

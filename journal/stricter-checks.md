@@ -45,7 +45,7 @@ Four scripts were wrong. Their limits and expected verdicts are unchanged.
 
 Three stay on the list.
 
-- `TestLargeEventsJamNoSlowLinks` has [repeats and appeals that lengthen a burst](bugs/repeats-jam-slow-links.md#what-is-left).
+- `TestLargeEventsJamNoSlowLinks` has [repeats and appeals that lengthen a burst](bugs/repeats-jam-slow-links.md).
 - `TestAStarvedClusterMarksLostStatesInTime` has all marks after 26 to 33 s in nine streams, where 27 are promised. Each round trip takes a second there. The first mark comes after 23 to 30 s, and the rest need 3 or 4 s more. We did not trace the steps before the first, and tried no fix.
 - `TestPlannedChangesOfNodesHardlyDelayDeadlines` has a deadline over 1.5 s late in 4 of 40 streams, and 1.63 s at worst. Among 30 nodes a round of watermarks begins only every 0.5 s, and is lost if a node joins or leaves as it begins. Stream 1 loses two in a row.
   The other three have a second cause. A word that is 1.6 s old takes the next watermark back. It probably comes from a new node that has waited for its row in vain.

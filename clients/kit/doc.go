@@ -1,5 +1,11 @@
 // Package kit checks that the client of any language keeps the contract of docs/reference/crossings.md.
-// Its tests drive an agent, a small program that uses the client, one step at a time. docs/internals/client-kit.md says how to run them.
+// Its tests drive an agent, a small program that uses the client, one step at a time. docs/internals/testing.md says how to run them.
+//
+// Scripts check that the wrappers change no traffic, that emitting never waits, and that every event is acknowledged or reported
+// while a stand-in node misbehaves. The steps of a random program run one at a time, so the kit knows its true order, and a rule
+// for each pair of a key's events shows the recorded one. Orderly programs must get no inconclusive verdict, although a node is killed.
+//
+// To add a language, write an agent and list it in languages_test.go. clients/node/test/agent.ts is the shortest example.
 //
 // An agent listens on a loopback port, and prints its URL as its first line. Its client takes ROVE_URL, and its buffer has
 // KIT_BUFFER bytes if that is set. KIT_DATABASE has PostgreSQL's URL. It trusts the authority in SSL_CERT_FILE.

@@ -3,6 +3,8 @@
 // Invariant: a monitor is deleted only at its latest version, with no deadline, and past its retention. No event that a host
 // is known to have, no reader's hold and no open verdict keeps it then, and all its batches go with it. It leaves a tombstone,
 // which counts for at least the idle retention.
+//
+// A tombstone has a 64-bit hash of the monitor's name. It names its entity and that retention, so raising the retention prolongs it.
 package expiry
 
 import (

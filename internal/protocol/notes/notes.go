@@ -1,5 +1,13 @@
 // Package notes finds out what the references in an event's After stand for. It asks each reference's writer, or else
-// the stored notes, and it serves the writers that have a stream to this node. See docs/internals/references.md.
+// the stored notes, and it serves the writers that have a stream to this node. See journal/references-in-the-nodes.md.
+//
+// A host asks only once it has the event, so a reply covers all that can have come before it, and no clock is needed. The events
+// that the reader surely follows become edges. Any other in the note makes it unsure, unless its edges already cover that one.
+// After limits.AskBeforeCommit with no answer, the event is committed, and waits in its monitor with an open question.
+// The host may die, so the home asks too, and only the home gives up. An answer has its event's digest, so it fits no other
+// event with that identity. It is no event itself, so it never begins, revives or moves a monitor.
+//
+// Notes are stored in the monitors of a built-in entity with no rules, so they are copied, moved and expired like any key.
 //
 // Nothing here is durable but the stored notes. Whatever is lost is asked again, and no answer at all makes an event unsure.
 package notes

@@ -1,5 +1,10 @@
 // Package query asks the shards' homes on behalf of readers: about one monitor,
 // for proof that they are current, and for the stream of verdicts.
+//
+// A restore looks like a power cut, and uses log indexes again. So whenever shards go on from their disks, the control group
+// begins a history with a random id. A cursor that has read beyond the last decided verdict with which a shard left its history
+// gets 410, and goes back to that verdict. One from a history that the leader does not know gets 410, and starts over.
+// So a cursor never skips a verdict, and repeats one only after a 410. See journal/a-cursor-is-exact-or-gone.md.
 package query
 
 import (

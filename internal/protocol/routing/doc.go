@@ -6,7 +6,7 @@
 //   - Each link carries at most one bundle in a stride, whatever the rate.
 //   - A frame arrives once, within three strides, even if any one other node or any one link fails.
 //
-// docs/internals/routing.md describes all that, and links to the reasons.
+// The reasons are in journal/one-forwarding-layer.md and journal/detours.md.
 //
 // As everywhere between nodes, frames may be lost, repeated or reordered, so no promise depends on this package.
 package routing

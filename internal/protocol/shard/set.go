@@ -11,6 +11,10 @@
 //     a state that the snapshot lacks. A copy goes on through elections, and begins again if either node restarts.
 //   - A member that has applied entries which a reset gave up starts over. A power cut can turn cluster time back by 2.5 s,
 //     so a new leader of the control group resets no shard for that long.
+//   - A member sets its monitors and verdicts aside before it gives up its tables or its log, unless three other keepers
+//     have whole tables (asides.go).
+//   - When a shard moves, the old keepers keep their data until the new ones are verified, and every keeper has the
+//     new leader's first entry.
 //
 // The scripts in testdata show a home at work. A broken invariant stops the node.
 package shard
