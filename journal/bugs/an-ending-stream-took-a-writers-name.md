@@ -6,5 +6,6 @@
 The test's node kept only the last claim, so nobody answered for the writer's notes. By its code a real node did the same, which makes readers needlessly unsure. We did not show that on real nodes.
 
 **Fix.** A name belongs to the last claimant that has not ended, in the node and in the test's stand-in for it. The test is unchanged, and then passed 240 times of 240.
+A second reader found that the name came back with the time of the claim that had ended, so a dead stream could outrank the writer's new one at another node. Each claim now keeps its own time.
 
-**Test.** `TestANameBelongsToItsLastClaimantThatHasNotEnded`.
+**Tests.** `TestANameBelongsToItsLastClaimantThatHasNotEnded` and `TestAClaimThatComesBackIsAsOldAsItWas`.

@@ -15,12 +15,16 @@ import (
 // maxPassed is for how many of the latest questions to writers a reply still finds its asker.
 const maxPassed = 1 << 14
 
+type claimant struct {
+	stream    request.Writer
+	claimedAt time.Duration
+}
+
 // writer is a name that one of this node's streams has claimed.
 type writer struct {
+	claimant
 	name      string
-	stream    request.Writer
-	displaced []request.Writer // streams that claimed it earlier, and have not ended
-	claimedAt time.Duration
+	displaced []claimant // those that claimed it earlier, and have not ended
 	renewAt   time.Duration
 	desks     [2]cluster.NodeID
 	questions []byte // for the end of this iteration
@@ -53,14 +57,14 @@ func (n *Notes) Claim(name string, stream request.Writer) {
 		all.byName[w.name], all.all = w, append(all.all, w)
 	}
 	if w.forget(stream); w.stream != nil && w.stream != stream {
-		w.displaced = append(w.displaced, w.stream)
+		w.displaced = append(w.displaced, w.claimant)
 	}
-	w.stream, w.claimedAt = stream, n.env.Now
+	w.claimant = claimant{stream, n.env.Now}
 	n.tellDesks(w, false)
 }
 
 func (w *writer) forget(stream request.Writer) {
-	w.displaced = slices.DeleteFunc(w.displaced, func(s request.Writer) bool { return s == stream })
+	w.displaced = slices.DeleteFunc(w.displaced, func(c claimant) bool { return c.stream == stream })
 }
 
 // Release forgets a stream that has ended. Its name goes back to the last one that it displaced.
@@ -68,8 +72,9 @@ func (n *Notes) Release(stream request.Writer) {
 	all := &n.writers
 	all.all = slices.DeleteFunc(all.all, func(w *writer) bool {
 		if w.forget(stream); w.stream == stream && len(w.displaced) > 0 {
-			w.stream = w.displaced[len(w.displaced)-1]
+			w.claimant = w.displaced[len(w.displaced)-1]
 			w.forget(w.stream)
+			n.tellDesks(w, false) // another node's claim may be the latest now
 		}
 		if w.stream == stream {
 			delete(all.byName, w.name)
