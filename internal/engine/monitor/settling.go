@@ -354,10 +354,11 @@ func (s settler) hearing(since, now time.Duration) cluster.Hearing {
 		s.makeLasting("")
 		return cluster.NeverHeard
 	}
+	// Only a home that has itself heard the connectors is sure to know of their breaks.
+	if (status.heard < since || status.flags&connected != 0) && heard.Of(since) == cluster.Unheard {
+		return cluster.Unheard
+	}
 	if status.heard < since {
-		if heard.Of(since) == cluster.Unheard {
-			return cluster.Unheard
-		}
 		status.heard, status.barrier = min(heard.Through, status.raised), 0
 		for _, w := range s.waiting.present() {
 			status.barrier = max(status.barrier, w.deadline-w.extended)

@@ -387,6 +387,24 @@ func TestDoubtTowardsAConnectorSettlesOnlyWhenAskedTo(t *testing.T) {
 	}
 }
 
+// The first home has heard everyone, and waits for an event that is not ready. Its successor has an older view, which lacks the break.
+func TestOnlyAHomeThatHasHeardAConnectorKnowsOfItsBreak(t *testing.T) {
+	l := newLive(t, document(notFrozen))
+	l.rules = parsed(t, withSettle("1s", notFrozen)).WithConnectors(database).Entity("thing")
+	broken := cluster.EverythingHeard
+	broken.Proofs = [][]string{{"gate"}}
+	l.heard = broken
+	l.fold(script("u:2 other; s:1 t")...)
+	l.pass(2 * time.Second)
+	l.heard = cluster.Heard{}
+	l.fold(script("u:1 other")...)
+	l.pass(2 * time.Second)
+	l.want()
+	l.heard = broken
+	l.pass(timeout)
+	l.want("r0 s:1 unsure")
+}
+
 func TestADatabasesOwnTriggerSettlesThoughProgramsMayMissItsEvents(t *testing.T) {
 	const trigger = "; log/k:2 t" + lostContext
 	for _, c := range []struct {

@@ -27,12 +27,13 @@ type roll struct {
 	missing, found, alive []uint64
 	lost                  []cluster.Span
 	proofs                map[uint64]time.Duration // see stores.go
+	view                  uint64                   // the index of one that has every break from before the proofs
 }
 
 func (r *roll) merge(other *roll) {
 	r.heard, r.wanted = min(r.heard, other.heard), max(r.wanted, other.wanted)
 	r.missing, r.found, r.alive = append(r.missing, other.missing...), append(r.found, other.found...), append(r.alive, other.alive...)
-	r.lost = withSpans(r.lost, other.lost...)
+	r.lost, r.view = withSpans(r.lost, other.lost...), max(r.view, other.view)
 	for digest, through := range other.proofs {
 		r.prove(digest, through)
 	}
@@ -54,7 +55,10 @@ func (r *roll) append(b []byte) []byte {
 	}
 	b = peerproto.AppendTime(peerproto.AppendTime(b, r.heard), r.wanted)
 	b = appendSpans(codec.AppendList(codec.AppendList(b, r.missing, codec.Fixed64), r.found, codec.Fixed64), r.lost)
-	return codec.AppendList(appendMap(b, r.proofs, appendDigestTime), r.alive, codec.Fixed64)
+	if b = appendMap(b, r.proofs, appendDigestTime); len(r.proofs) > 0 {
+		b = codec.Uint(b, r.view)
+	}
+	return codec.AppendList(b, r.alive, codec.Fixed64)
 }
 
 func (r *roll) read(in *codec.Reader) {
@@ -64,6 +68,9 @@ func (r *roll) read(in *codec.Reader) {
 		r.lost = readSpans(in)
 		for range in.Count() {
 			r.prove(in.Fixed64(), peerproto.ReadTime(in))
+		}
+		if len(r.proofs) > 0 {
+			r.view = in.Uint()
 		}
 		r.alive = codec.ReadList(in, (*codec.Reader).Fixed64)
 	}

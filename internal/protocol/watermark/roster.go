@@ -28,12 +28,13 @@ type sender struct {
 	digest uint64
 	lines  []line
 	heard  time.Duration // all that it had by then has its answer
-	proved time.Duration // that, with no exemption
+	proved time.Duration // that, for a listed store, with no exemption
 	// seen is when it last showed life, and calm the standing's hearing when it last did so or owed nothing.
 	seen, calm time.Duration
 	sought     time.Duration // when another node asked for it, or 0
 	vouchedIn  time.Duration // the last round in which this node said that it has it
 	excused    bool          // nobody waits for it here, until it shows life again
+	confirming bool          // see storeAnswered
 	left       bool          // it has no name, and has ended its stream on purpose
 }
 
@@ -135,7 +136,8 @@ func (n *Node) SenderHeard(stream request.RollStream, number uint64, now time.Du
 	for i := range s.lines { // any of them speaks for the whole store
 		s.lines[i].owes = false
 	}
-	if s.heard, s.proved = max(s.heard, through), max(s.proved, through); s.sought != 0 && through >= s.sought.Truncate(time.Millisecond) {
+	n.storeAnswered(s, through)
+	if s.heard = max(s.heard, through); s.sought != 0 && through >= s.sought.Truncate(time.Millisecond) {
 		s.sought, n.roster.found = 0, append(n.roster.found, s)
 	}
 }
@@ -174,7 +176,7 @@ func (n *Node) speakForSenders(w *Word, m Moment) {
 		n.hearing.lose(m.Now, m.Now+pending, pending) // they may be cut off, and would have been awaited for so long
 	}
 	w.roll = roll{heard: m.Now, wanted: n.hearing.wanted, lost: n.hearing.lost}
-	n.speakForStores(&w.roll)
+	n.speakForStores(&w.roll, m.View)
 	for _, s := range r.senders {
 		if !s.excused {
 			w.roll.heard = min(w.roll.heard, s.heard)

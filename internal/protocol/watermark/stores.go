@@ -11,6 +11,9 @@ import (
 // A topic or an outbox goes on filling while nobody reads it, so to give its sender up proves nothing. The view lists such stores,
 // and a key is heard only as far as each that may hold its events has truly answered a roll, at any node.
 // Nothing of that is stored: a node that forgets only asks again. See journal/bugs/doubt-settles-without-an-absent-connector.md.
+//
+// A log's answer may only mean that its events are lost, which its connector has put in the view before, through any node.
+// So a proof goes with a view that is confirmed after the answer, and no node takes it under an older one.
 
 // store is one that the view lists, and how far the results of rounds have proved it.
 type store struct {
@@ -39,10 +42,28 @@ func (n *Node) isStore(s *sender) bool {
 	return slices.ContainsFunc(n.stores, func(listed store) bool { return listed.digest == s.digest })
 }
 
-func (n *Node) speakForStores(r *roll) {
+// storeAnswered is due with any sender's answer to a roll. One that proves nothing is asked again.
+func (n *Node) storeAnswered(s *sender, through time.Duration) {
+	isLog := func(listed store) bool { return listed.digest == s.digest && listed.Log != "" }
+	switch {
+	case through <= s.proved || s.confirming || !n.isStore(s):
+	case slices.ContainsFunc(n.stores, isLog):
+		s.confirming = true
+		n.Confirm(func(err error) {
+			if s.confirming = false; err == nil {
+				s.proved = max(s.proved, through)
+			}
+		})
+	default:
+		s.proved = through
+	}
+}
+
+func (n *Node) speakForStores(r *roll, view *cluster.View) {
 	for i := range n.stores {
 		if s := n.roster.byDigest[n.stores[i].digest]; s != nil && s.proved != 0 {
 			r.prove(s.digest, s.proved)
+			r.view = view.Index
 		}
 	}
 }
