@@ -33,3 +33,12 @@ With mostly short histories and more retries it failed in 11 of 9,000. That is s
 An ordinary run does fail if the slack is made 0.5 s. After the fixes, one of 54,000 seeds fails. That is 90082, which has the shape of the open case.
 
 The oracle allows a trigger to count from its first try. If that states no age and opens the instance, a later try with an age does not move the cutoff.
+
+## A trigger's earlier try
+
+A second reader tried that case in a monitor. Under `within: 10s`, a try with no age opened the instance, the next stated an age of 20 s, and an answer that came just then was `satisfied`. If the trigger still waited for its past, it was `overdue`.
+
+We left it, since the promise is that a try with no age counts from its arrival, and no system can promise more. Such a trigger and a prompt answer must give `satisfied`, or no plain post ever could. That verdict is final, and the try with an age may come just after it.
+By the code, rove's own senders mix the two kinds only beside a node that takes no ages, or from a ring of another boot while a stalled node still has the try from before.
+
+Moving the cutoff where the tries come in the lucky order was weighed on paper. Each repeat of a trigger would have to find its instances, also in a cut key. And `until` has kept no stamps of the events that it took for timely, so it could only give up.
