@@ -49,7 +49,7 @@ The marks are noisy. One killed node at 5,000 events/s gave 2,001 inconclusive v
 A key whose first archived event comes after a gap may have begun in it. Unless its entity has `starts`, that can't be told for `--retain-idle`. So after one crash, or in an archive that began late, such keys' doubt is `dropped`, and so is a violation among records from Kafka, which all resume.
 The cure is for hosts to log each monitor's birth. That is one more record for each key on the path of events, and was not built.
 
-A backtest [waits for a missing event as long as the cluster did](bugs/backtest-gives-up-before-the-cluster.md). It still counts an outage of the whole cluster towards a rule's own times, while the cluster's clock stands. That would need the cluster's time in the trace log.
+A backtest [waits for a missing event as long as the cluster did](bugs/backtest-gives-up-before-the-cluster.md). It also [runs by the cluster's clock](bugs/backtest-counts-an-outage.md).
 
 ## Figures at `684023ea`
 

@@ -1,13 +1,11 @@
-# A backtest counts the time in which the cluster was down
-
-This bug is open.
+# A backtest counted the time in which the cluster was down
 
 **Found by.** A tester of the archive.
 
 **How it showed.** Three real nodes were stopped for about 12 s among random posts. Then 48 of 7,042 verdicts differed between the cluster and `rove check` on its archive.
 The backtest gave `overdue` for 43 that had passed, `violated` for three `unordered` ones and `satisfied` for a fourth, and it added one `*` verdict.
 
-**Cause.** Cluster time leaves an outage out. A trace log dates its events by the wall clock (`storage/tracelog/log.go`), the archive keeps that as `arrived`, and `check.History` runs its monitors by it. Nothing in an archive says how much was left out.
+**Cause.** Cluster time leaves an outage out. A trace log dated its events by the wall clock, the archive kept that as `arrived`, and `check.History` ran its monitors by it. Nothing in an archive said how much was left out.
 
 To confirm that, all times after the stop were moved back in a copy of that archive. It had no arrival for 14.2 s.
 
@@ -18,12 +16,39 @@ To confirm that, all times after the stop were moved back in a copy of that arch
 | 12 or 12.5 s | 3 | 0 |
 | 13 s | 56 | 53 |
 
-The last three are timely answers under `order: any` that the backtest calls `overdue`. They were not explained.
+So a guess from the silence passes late answers, as soon as it is a second too long. `View.Outages` is no safe source either. It has only the last four, no wall time of their beginnings, and `MaxTimeout` as the length if no disk could tell.
 
-**Why there is no small fix.** The table shows that a guess from the silence passes late answers, as soon as it is a second too long.
-`View.Outages` is no safe source either. It has only the last four, no wall time of their beginnings, and `MaxTimeout` as the length if no disk could tell.
+**Fix.** A node gives its trace log a copy of its clock in each tick, and the log dates each event with the host's own arithmetic (`storage/tracelog/clock.go`). The stamp follows the event in its record, so earlier releases' records still read, with none.
+A backtest sorts and judges by those stamps. Gaps, breaks, verdicts and `--since` have only wall times, so each hour's summary lists the stretches in which the two clocks ran together (`tools/archive/timeline.go`). Between two stretches, a gap takes the widest reading.
 
-**What a fix needs.** The trace log and the archive would keep cluster time beside the wall clock's, which would then serve only for display, gaps and `--since`.
-The verdicts that a backtest reads need that time too, and an age that spans an outage must be cut as `Host.stamp` cuts it. None of this was built.
+- Cluster time can go back, in a restore or when shards outlive the voters. A stamp therefore names the last outage, and the backtest goes on from the latest time that it has seen before that. Sorting by bare cluster time would pass late answers.
+- A host corrects a clock that stood still only after the event is logged. So a stamp that lies over a second from the timeline counts against the answer.
 
-**Test.** `TestABacktestLeavesOutTheTimeInWhichTheClusterWasDown` (internal/verify/e2e) is expected to fail. It shows the `overdue` case on real nodes.
+**Cluster time was not enough.** The random test found four more causes. Here six of its archives, with 27,000 verdicts, were judged again with one part taken out of the files. Verdicts at a deadline's edge are counted too.
+
+| taken out | verdicts that differ | of those, timely answers called `overdue` |
+|---|---|---|
+| nothing | 112 | 0 |
+| everything, as before the fix | 2,609 | 1,868 |
+| the cuts of ages | 1,527 | 860 |
+| how far deadlines were held back | 403 | 70 |
+| the stamps of refused tries | 155 | 19 |
+| later tries with earlier stamps | 113 | 3 |
+
+- An age that spans an outage counts it. Uncut, it dates a trigger too early, and an answer too: 555 late answers passed.
+- After a restart, deadlines wait for 6 s, and an old answer that comes meanwhile still counts. The backtest fired them after one. An event now says how far the watermarks had got.
+- A node that is not ready refuses a post without logging it, and lends its stamp to a retry that states no age. The log now asks that memory too.
+- An answer counts from its earliest stamp, but the archiver kept only the try that arrived first.
+
+**The three under `order: any`.** That archive is gone, so they could not be looked at one by one. Moving the times back left all four causes in place, and each gives just that symptom. The uncut ages are the likeliest.
+`order: any` has no cause of its own. It shows each about twice as often (566 of the 860), since an answer that does not follow its trigger is `overdue` under the other rules anyway.
+
+**Wrong guesses.** The present watermark was logged first. But a new process's watermarks lie 6 s back, behind deadlines that fired before the stop, and 44 `violated` became `unordered` in one run.
+Starting from the disk's last time less a second then accused 18 triggers in four runs, where a second outage came while deadlines were still held. The log now keeps the highest watermark, across a planned stop too.
+
+**What is left.** Of the 112, in 43 a timely answer came within a second of the deadline's firing, and only the backtest passed it. The others are `unlinked` rules whose event came after its wait, at about the time of the firing.
+A try that a node logs and then refuses as it stops counts in the backtest. The cluster forgets it (`TestARefusedAnswerCountsThoughAllNodesRestart`).
+Reading the cluster's own `overdue` verdicts would settle those, but only for unchanged rules, and would have each backtest parse nearly all verdicts. It was not built.
+
+**Tests.** `TestABacktestEqualsTheClusterAcrossRandomOutages` (internal/verify/e2e) runs random posts and two outages on real nodes. The cluster itself shows which keys are at an edge, by the same rules with windows that are a little off. Before the fix, three seeds gave 434, 461 and 76 differences.
+`TestABacktestCountsTheTimeInWhichTheClusterRan` (internal/tools/archive) has clocks that go back, stand still and leap.

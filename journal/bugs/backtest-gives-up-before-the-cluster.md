@@ -21,7 +21,7 @@ Only the waits of unready events move. A cutoff comes from its trigger's stamp, 
 | All nodes stopped for 12 s | 333 | 48 |
 | All nodes paused for 12 s | 84 | 84 |
 
-None of the 48 is `missing_event`. The cluster's clock stood during the stop, so it passed 43 answers that the backtest calls `overdue`. That is [an open bug](backtest-counts-an-outage.md).
+None of the 48 is `missing_event`. The cluster's clock stood during the stop, so it passed 43 answers that the backtest calls `overdue`. That was [another bug](backtest-counts-an-outage.md).
 The pause shifted the posts towards the deadlines, and the cluster gave up first. In the four keys that were looked at, the event came 0.3 s past its deadline.
 
 **What is left.** On a key that has its `*` already, the cluster says nothing when an event that is no trigger times out, so that wait keeps its usual length.

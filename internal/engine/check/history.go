@@ -13,6 +13,7 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -27,7 +28,7 @@ const (
 	// clockSlack is how far the times of two nodes may be off.
 	clockSlack = 2 * time.Second
 	// timeoutLag is how long a cluster takes to fire a deadline.
-	timeoutLag = time.Second
+	timeoutLag = schema.UsualHold
 )
 
 // epoch is time 0 of the monitors. They take it for a cluster's founding.
@@ -60,7 +61,8 @@ type History struct {
 	window           []event.Event
 	arrivals         []time.Duration
 	heard            []time.Duration
-	horizon          time.Duration // the latest arrival that has been in the window
+	fired            []time.Duration // how far deadlines had fired at each arrival
+	horizon          time.Duration   // the latest arrival that has been in the window
 	begun, undecided bool
 	hindsight        hindsight
 	gaveUp           givingUp
@@ -112,13 +114,21 @@ func (h *History) Begin(entity, key string, c *Coverage) error {
 	return nil
 }
 
+// Arrival says how the cluster dated an event. All times of a history are by a clock that leaves outages out.
+type Arrival struct {
+	At time.Time
+	// Cut is the part of its age that did not count, and Held how far deadlines were held back, if that is known.
+	Cut, Held time.Duration
+}
+
 // Add takes the key's next arrival, and keeps what the event aliases.
-func (h *History) Add(e *event.Event, arrived time.Time) error {
-	h.window, h.arrivals = append(h.window, *e), append(h.arrivals, clockOf(arrived))
+func (h *History) Add(e *event.Event, a Arrival) error {
+	now := clockOf(a.At)
+	h.window, h.arrivals, h.fired = append(h.window, *e), append(h.arrivals, now), append(h.fired, now-max(a.Held, timeoutLag))
 	if last := len(h.window) - 1; e.Source != "" {
-		h.window[last].Emitted = max(h.arrivals[last]-e.Age, 1)
+		h.window[last].Emitted = max(now-e.Age+a.Cut, 1)
 	} else if e.Type == GaveUpType {
-		h.gaveUp.add(e, h.arrivals[last])
+		h.gaveUp.add(e, now)
 	}
 	if len(h.window) < windowEvents {
 		return nil
@@ -157,7 +167,7 @@ func (h *History) foldFirst(count int) error {
 	}
 	for i := range count {
 		now := h.arrivals[i]
-		h.expire(min(now, h.exposure.through)-timeoutLag, h.heard[i])
+		h.expire(min(h.fired[i], h.exposure.through-timeoutLag), h.heard[i])
 		if isHindsight(&h.window[i]) {
 			h.hindsight.add(h.window[i:], h.arrivals[i:])
 		} else if err := h.take(&h.window[i], now); err != nil {
@@ -167,7 +177,7 @@ func (h *History) foldFirst(count int) error {
 			h.differ.flush(h.report, false)
 		}
 	}
-	h.window, h.arrivals = slices.Delete(h.window, 0, count), slices.Delete(h.arrivals, 0, count)
+	h.window, h.arrivals, h.fired = slices.Delete(h.window, 0, count), slices.Delete(h.arrivals, 0, count), slices.Delete(h.fired, 0, count)
 	return nil
 }
 
@@ -189,7 +199,10 @@ func (h *History) lookAhead() {
 	heard := monitor.Forever
 	for i := range slices.Backward(h.window) {
 		heard = min(heard, cmp.Or(h.window[i].Emitted, monitor.Forever))
-		h.heard[i] = heard
+		// What had not fired by a later arrival had not by this one, unless a verdict shows that.
+		if h.heard[i] = heard; i+1 < len(h.window) && h.window[i].Type != GaveUpType {
+			h.fired[i] = min(h.fired[i], h.fired[i+1])
+		}
 	}
 	if entity := cmp.Or(h.judges[0].rules, h.judges[len(h.judges)-1].rules); !h.begun {
 		h.begun = true

@@ -92,7 +92,7 @@ func judged(t *testing.T, b Backtest, c *Coverage, all []timed) map[verdict.Inst
 	defer h.Close()
 	err := h.Begin("thing", "k", c)
 	for i := 0; i < len(all) && err == nil; i++ {
-		err = h.Add(&all[i].Event, all[i].at)
+		err = h.Add(&all[i].Event, Arrival{At: all[i].at})
 	}
 	if _, endErr := h.End(); err != nil || endErr != nil {
 		t.Fatal(err, endErr)

@@ -15,3 +15,15 @@ type Clock struct {
 	// Led says that the node hears a leader, so that the voters' disks keep up with its time.
 	Led bool
 }
+
+// Emitted is the time from which an answer counts, if it had an age when it arrived. An age includes the time in which the cluster was down,
+// so it shows no answer to be from before such a time.
+func (c *Clock) Emitted(arrived, age time.Duration) time.Duration {
+	return max(arrived-age, min(arrived, max(c.SteadySince, 1))) + c.Behind
+}
+
+// Earlier is how much sooner than that a trigger counts, if its sender's word puts it at a time. It may be from before an outage,
+// by as much of its age as that did not take.
+func (c *Clock) Earlier(outages Outages, emitted, stated time.Duration) time.Duration {
+	return max(emitted-max(outages.Earliest(stated), 1)+c.Ahead, 0)
+}

@@ -88,7 +88,9 @@ type TracePage struct {
 	LostFrom int64 `json:"lost_from,omitempty"`
 	LostTo   int64 `json:"lost_to,omitempty"`
 	UnixNano int64 `json:"unix_nano"`
-	// Events has each one's arrival in Unix nanoseconds, in 8 bytes, and then the event as package clientproto encodes it.
+	// Clock is as of UnixNano, if the node takes events.
+	Clock ClockReading `json:"clock,omitzero"`
+	// Events has for each its length, its arrival in 8 bytes of Unix nanoseconds, the event as package clientproto encodes it, and its Stamp.
 	Events []byte `json:"-"`
 }
 

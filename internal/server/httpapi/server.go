@@ -274,7 +274,7 @@ func (w headWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 func (s *Server) submit(standing *Standing, b request.Batch) {
 	s.seen.notice(standing, b.Events)
 	if s.options.Trace != nil {
-		s.options.Trace.Append(b.Events)
+		s.options.Trace.Append(b.Events, b.Arrived)
 	}
 	if !s.archivers.ended.Load() { // after that, the sender's connection is about to be cut
 		s.backend.Submit(b)

@@ -19,7 +19,7 @@ const (
 )
 
 // watchDisk measures the disk for the control group, and keeps the node's files to its room and to the retention. It goes on until stop is called.
-func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop func()) {
+func (n *node) watchDisk(reserve *room.Reserve) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})
 	go func() {
@@ -27,8 +27,8 @@ func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop fun
 		var sizes growth
 		load := busyGauge{at: time.Now(), used: cpuTime()}
 		for level := cluster.Ample; ctx.Err() == nil; {
-			level = n.gauge(reserve, uint64(trace.Stats().Bytes), load.percent(), level)
-			n.followRetention(trace, level)
+			level = n.gauge(reserve, uint64(n.trace.Stats().Bytes), load.percent(), level)
+			n.followRetention(level)
 			tables, _ := n.store.Size()
 			n.growth.Store(sizes.measure(n.Standing().View, n.Standing().Self, time.Since(n.began), tables))
 			select {
@@ -75,13 +75,13 @@ func (n *node) diskUsage() cluster.Usage {
 }
 
 // followRetention passes the retention on, which may change while the node runs.
-func (n *node) followRetention(trace *tracelog.Split, level cluster.Room) {
+func (n *node) followRetention(level cluster.Room) {
 	view := n.Standing().View
 	if view == nil {
 		return
 	}
 	retain := view.ShortestRetention()
-	trace.SetRetention(tracelog.Retention{Usual: view.UsualRetention(), Brief: retain, BriefEntities: view.BriefEntities()})
+	n.trace.SetRetention(tracelog.Retention{Usual: view.UsualRetention(), Brief: retain, BriefEntities: view.BriefEntities()})
 	erase := max(time.Second, retain/2)
 	if level >= cluster.Full {
 		erase = min(erase, tightErasures)

@@ -49,6 +49,7 @@ type node struct {
 	loader  rules.Loader
 	core    core.Timed // used on the loop's goroutine only
 	store   *store.Store
+	trace   *tracelog.Split
 	peers   *transport.Transport
 	poller  *poll.Poller
 	inbox   inbox
@@ -171,12 +172,12 @@ func run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	trace, err := tracelog.OpenSplit(filepath.Join(cfg.Dir, "trace"), tracelog.Options{MaxBytes: cfg.TraceBytes, Log: cfg.Log})
+	n.trace, err = tracelog.OpenSplit(filepath.Join(cfg.Dir, "trace"), tracelog.Options{MaxBytes: cfg.TraceBytes, Log: cfg.Log})
 	if err != nil {
 		return errors.Join(err, n.store.Close())
 	}
-	defer trace.Close()
-	if err := n.connect(peerAddr.String(), descriptors.Peers, trace); err != nil {
+	defer n.trace.Close()
+	if err := n.connect(peerAddr.String(), descriptors.Peers); err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	defer n.peers.Close()
@@ -187,7 +188,7 @@ func run(ctx context.Context, cfg Config) error {
 
 	loopCtx, stopLoop := context.WithCancel(context.Background())
 	defer stopLoop()
-	stopWatching := n.watchDisk(reserve, trace)
+	stopWatching := n.watchDisk(reserve)
 	defer stopWatching()
 	closeStore := func() error {
 		stopWatching()
@@ -199,7 +200,7 @@ func run(ctx context.Context, cfg Config) error {
 		}
 	})
 	handler := httpapi.New(n, httpapi.Options{
-		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: trace, Store: n.store, Usage: n.diskUsage, Disk: n.describeDisk,
+		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: n.trace, Store: n.store, Usage: n.diskUsage, Disk: n.describeDisk,
 		Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting, Loader: &n.loader, Listen: cfg.HTTP,
 	})
@@ -294,7 +295,7 @@ func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (
 }
 
 // connect opens the peer port and recovers the core from the disk.
-func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.Split) (err error) {
+func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 	cfg := &n.cfg
 	restored, err := cfg.pendingRestore()
 	if err != nil {
@@ -315,7 +316,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Progress: n.peers.Progress, Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
 		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner, Refuses: n.peers.Refuses, ClusterKeys: n.secrets.ClusterKeys,
-		Vanished: n.noteVanished, Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
+		Vanished: n.noteVanished, Trace: func(answer *event.Event) { n.trace.Append([]event.Event{*answer}, time.Time{}) },
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())

@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/server/httpapi"
+	"rove.example/rove/internal/storage/tracelog"
 )
 
 // settleTime is how long a new process waits for every shard to be in order before it says that it is ready anyway.
@@ -103,10 +104,21 @@ func (n *node) publishStanding() {
 	case !s.Ready && s.Why == "":
 		s.Why = "this node is catching up"
 	}
+	if s.View != nil {
+		n.publishClock(s.Ready)
+	}
 	if s != *last {
 		fresh := s
 		n.standing.Store(&fresh)
 	}
+}
+
+// publishClock lets the trace log date events, which it takes before the core does.
+func (n *node) publishClock(ready bool) {
+	core := n.core.Peek()
+	n.trace.SetClock(&tracelog.Clock{
+		Clock: core.Clock(), Outages: core.View().Outages, Zero: n.began.Add(core.ProcessTime() - core.Now()), Watermark: core.Watermark(), Recall: core.Recall, Ready: ready,
+	})
 }
 
 // predial connects hosts with the nodes that hold shards, so that no event waits for a handshake. Others connect when they first talk.

@@ -67,6 +67,7 @@ type Stats struct {
 type Log struct {
 	files  *files
 	origin uint32
+	clock  atomic.Pointer[Clock]
 
 	mu           sync.Mutex
 	filling      []byte
@@ -120,10 +121,11 @@ func (l *Log) SetRetain(retain time.Duration) {
 	l.files.kept.retain.Store(int64(retain))
 }
 
-// Append copies events into the log. It never waits for the disk.
-func (l *Log) Append(events []event.Event) {
+// Append copies events into the log, whose ages are as of a time, or else of now. It never waits for the disk.
+func (l *Log) Append(events []event.Event, arrived time.Time) {
 	l.appended.Add(uint64(len(events)))
-	now := time.Now().UnixNano()
+	now := time.Now()
+	stamps := newStamper(l.clock.Load(), now, arrived)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	first := l.number + 1
@@ -136,7 +138,7 @@ func (l *Log) Append(events []event.Event) {
 		if l.filling == nil {
 			l.filling = l.emptyBuffer()
 		}
-		l.filling = appendRecord(l.filling, &events[i], first+uint32(i), now)
+		l.filling = appendRecord(l.filling, &events[i], first+uint32(i), now.UnixNano(), stamps.of(&events[i]))
 		if len(l.filling) >= fullBytes {
 			l.handOver()
 			nudge(l.wake)
@@ -212,6 +214,7 @@ func (l *Log) run() {
 			done <- written{append(slices.Clone(l.files.sealed), l.files.active), number, at}
 		case <-l.stop:
 			l.files.warn(saveNumber(l.files.dir, numberFile, l.write(true)))
+			l.files.warn(l.saveWatermark())
 			l.files.seal()
 			l.files.kept.seal()
 			return

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/schema"
 )
 
 func open(t testing.TB, dir string, o Options) *Log {
@@ -85,7 +86,7 @@ func TestFindReturnsOneKeysEventsAlsoAfterACrash(t *testing.T) {
 				}
 				other := e
 				other.Entity = "truck"
-				l.Append([]event.Event{e, other})
+				l.Append([]event.Event{e, other}, time.Time{})
 				want[w] = append(want[w], e)
 				if seq%200 == 0 {
 					_, _ = l.Find("parcel", e.Key)
@@ -118,7 +119,7 @@ func TestDamagedItemsArePassedOver(t *testing.T) {
 	for _, inBundles := range []bool{false, true} {
 		var data []byte
 		for _, e := range events {
-			r := appendRecord(nil, &e, 0, time.Now().UnixNano())
+			r := appendRecord(nil, &e, 0, time.Now().UnixNano(), new(schema.Stamp))
 			if item(r).seal(); inBundles {
 				r = appendBundles(nil, r, func(record, int) {})
 			}
@@ -138,7 +139,7 @@ func TestDamagedItemsArePassedOver(t *testing.T) {
 func TestEventsThatAreAlikeTakeLittleRoom(t *testing.T) {
 	l, e := open(t, t.TempDir(), Options{}), scan("P", 0, 500)
 	for e.Seq = range 2000 {
-		l.Append([]event.Event{e})
+		l.Append([]event.Event{e}, time.Time{})
 	}
 	if found, bytes := len(find(t, l, "P")), l.Stats().Bytes; found != 2000 || bytes > 2000*50 {
 		t.Errorf("%d events take %d bytes", found, bytes)
@@ -149,7 +150,7 @@ func TestOldestEventsGoWhenItIsFull(t *testing.T) {
 	dir := t.TempDir()
 	l := open(t, dir, Options{MaxBytes: 2 << 20})
 	for seq := range 6000 {
-		l.Append([]event.Event{scan("P", seq, 1000)})
+		l.Append([]event.Event{scan("P", seq, 1000)}, time.Time{})
 	}
 	got := find(t, l, "P")
 	if len(got) < 1000 || got[len(got)-1].Seq != 5999 || got[0].Seq != uint64(6000-len(got)) {
@@ -171,7 +172,7 @@ func TestOldEventsGo(t *testing.T) {
 		dir := t.TempDir()
 		l := open(t, dir, Options{Retain: time.Minute})
 		for seq := range 2 {
-			l.Append([]event.Event{scan("P", seq, 10)})
+			l.Append([]event.Event{scan("P", seq, 10)}, time.Time{})
 			time.Sleep(40 * time.Second)
 		}
 		if got := find(t, l, "P"); len(got) != 1 || got[0].Seq != 1 {
@@ -194,7 +195,7 @@ func TestStuckOrFailingDiskDropsAndCounts(t *testing.T) {
 	}
 	const total = 20_000
 	for seq := range total {
-		l.Append([]event.Event{scan("P", seq, 1000)})
+		l.Append([]event.Event{scan("P", seq, 1000)}, time.Time{})
 	}
 	if dropped := l.Stats().Dropped; dropped < total-maxWaitingBytes/1000 {
 		t.Fatalf("only %d were dropped", dropped)
@@ -234,7 +235,7 @@ func BenchmarkAppend(b *testing.B) {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
 	fill(l, b.N, func(batch []event.Event) {
 		began := time.Now()
-		l.Append(batch)
+		l.Append(batch, time.Time{})
 		spent += time.Since(began)
 	})
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
@@ -245,7 +246,7 @@ func BenchmarkAppend(b *testing.B) {
 
 func BenchmarkFindInAFullLog(b *testing.B) {
 	l := open(b, b.TempDir(), Options{})
-	fill(l, 20_000, l.Append)
+	fill(l, 20_000, func(batch []event.Event) { l.Append(batch, time.Time{}) })
 	for b.Loop() {
 		if len(find(b, l, "Q7")) == 0 {
 			b.Fatal("found nothing")

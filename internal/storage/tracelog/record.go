@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/schema"
 )
 
 // record is one event as a segment holds it:
@@ -19,6 +20,7 @@ import (
 //	hash      4 bytes  of the key
 //	time      8 bytes  Unix nanoseconds
 //	event              as package clientproto encodes it
+//	stamp              if it has one (see clock.go)
 type record []byte
 
 const (
@@ -30,7 +32,7 @@ const (
 // HashKey is what the log knows a key by. Different keys may share one.
 func HashKey(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
 
-func appendRecord(b []byte, e *event.Event, number uint32, unixNano int64) []byte {
+func appendRecord(b []byte, e *event.Event, number uint32, unixNano int64, stamp *schema.Stamp) []byte {
 	start := len(b)
 	b = codec.Fixed64(codec.Fixed32(codec.Fixed64(b, uint64(number)<<32), HashKey(e.Key)), uint64(unixNano))
 	b = clientproto.AppendEvent(b, e)
@@ -40,6 +42,7 @@ func appendRecord(b []byte, e *event.Event, number uint32, unixNano int64) []byt
 	if e.Earlier > 0 {
 		b = clientproto.AddEarlier(b, start+headerBytes, e.Earlier)
 	}
+	b = stamp.Append(b)
 	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start))
 	return b
 }

@@ -25,10 +25,11 @@ type Retention struct {
 // Split is a node's trace log in two parts, so that an entity with a short
 // retention does not take the events of the others with it.
 // When an entity becomes brief, its earlier events are blanked in the usual part as they come of age.
-// It is safe for concurrent use, but for SetRetention.
+// It is safe for concurrent use, but for SetRetention and SetClock.
 type Split struct {
 	usual, brief *Log
 	entities     atomic.Pointer[[]string] // whose events go to the brief part
+	watermark    time.Duration            // of the last Clock
 
 	// The usual part has no events of the entities in absent. A file keeps that list across restarts.
 	absent     []string
@@ -49,7 +50,7 @@ func OpenSplit(dir string, o Options) (*Split, error) {
 	if err != nil {
 		return nil, errors.Join(err, usual.Close())
 	}
-	s := &Split{usual: usual, brief: brief, absentPath: filepath.Join(dir, "brief", "entities.json")}
+	s := &Split{usual: usual, brief: brief, watermark: readWatermark(dir), absentPath: filepath.Join(dir, "brief", "entities.json")}
 	var absent []string
 	if text, err := os.ReadFile(s.absentPath); err == nil && json.Unmarshal(text, &absent) == nil {
 		s.absent = absent // without it, the usual part is cleared once more
@@ -119,11 +120,11 @@ func (s *Split) saveAbsent(absent []string) {
 	}
 }
 
-// Append copies events into their parts. It never waits for the disk.
-func (s *Split) Append(events []event.Event) {
+// Append is Log.Append for the events' parts.
+func (s *Split) Append(events []event.Event, arrived time.Time) {
 	entities := *s.entities.Load()
 	if len(entities) == 0 {
-		s.usual.Append(events)
+		s.usual.Append(events, arrived)
 		return
 	}
 	for len(events) > 0 {
@@ -135,7 +136,7 @@ func (s *Split) Append(events []event.Event) {
 		if _, isBrief := slices.BinarySearch(entities, events[0].Entity); isBrief {
 			part = s.brief
 		}
-		part.Append(events[:run])
+		part.Append(events[:run], arrived)
 		events = events[run:]
 	}
 }

@@ -169,7 +169,7 @@ func (t *tail) readSegment(s segment) error {
 			t.reach(r.number()-1, r.number(), r.time().UnixNano())
 			head := codec.NewReader(r[headerBytes+1:]) // after the flags
 			if t.wanted(head.View(), head.View()) {
-				t.page.Events, t.room = append(t.page.Events, r[timeOffset:]...), t.room-len(r)
+				t.page.Events, t.room = codec.Bytes(t.page.Events, r[timeOffset:]), t.room-len(r)
 			}
 		}
 	}
@@ -183,6 +183,10 @@ func (s *Split) Tail(cursor schema.TraceCursor, wanted func(entity, key string) 
 			return page, fmt.Errorf("read the trace log: %w", err)
 		}
 	}
-	page.Cursor, page.UnixNano = cursor, time.Now().UnixNano()
+	now := time.Now()
+	page.Cursor, page.UnixNano = cursor, now.UnixNano()
+	if clock := s.usual.clock.Load(); clock != nil && clock.Ready {
+		page.Clock = clock.read(now)
+	}
 	return page, nil
 }

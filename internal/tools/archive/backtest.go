@@ -73,7 +73,7 @@ type job struct {
 // Run gives all verdicts, and one for each gap.
 func (b *Backtest) Run(ctx context.Context, a *Archive) error {
 	return b.run(ctx, a, func(ctx context.Context) *keyJudge {
-		return &keyJudge{Backtest: b, history: check.NewHistory(ctx, b.Backtest, b.Reporter())}
+		return b.newJudge(ctx, b.Reporter())
 	})
 }
 
@@ -146,7 +146,7 @@ func share(ctx context.Context, tasks int, work func(ctx context.Context, next f
 func (b *Backtest) weighGaps(jobs []job) {
 	b.Gaps = slices.Clone(b.archive.absent)
 	for i, p := range b.archive.parts {
-		gaps, coverage := slices.Clone(p.gaps), check.NewCoverage(p.last().Through)
+		gaps, coverage := slices.Clone(p.gaps), check.NewCoverage(p.earliest(p.last().Through))
 		for _, j := range jobs {
 			if x := j.hour.Files[j.stream]; j.part == i && j.from == 0 && x != nil && j.lines.Load() < x.Lines {
 				from := later(cmp.Or(j.hour.Earliest, j.hour.Start), time.Unix(0, 0))
@@ -155,7 +155,7 @@ func (b *Backtest) weighGaps(jobs []job) {
 		}
 		for _, g := range gaps {
 			if g.Dropped == events {
-				coverage.AddGap(g.From, g.To)
+				coverage.AddGap(p.earliest(g.From), p.latest(g.To))
 			}
 			switch {
 			case g.From.IsZero() && g.Dropped == events && g.To.Before(p.hours[0].Start.Add(beginning)) && (b.Since.IsZero() || g.To.Before(b.Since)):
@@ -247,8 +247,7 @@ func (r *jobReader) parseMark(line []byte, a *arrival) error {
 			r.report(&v, nil)
 		}
 	case v.Settled || v.Reason == verdict.Unsure:
-		a.Entity, a.Key, a.Type, a.Age = v.Entity, v.Key, check.UnsettledType, 2*r.Timeouts.Pending
-		if a.at = a.at.Add(-a.Age); v.Settled {
+		if a.Entity, a.Key, a.Type, a.Age = v.Entity, v.Key, check.UnsettledType, 2*r.Timeouts.Pending; v.Settled {
 			a.Type = check.SettledType
 		} else if strings.Contains(v.Message, monitor.NotAllHeard) {
 			a.Type = check.UnheardType
@@ -265,15 +264,27 @@ func (r *jobReader) parseMark(line []byte, a *arrival) error {
 }
 
 func (r *jobReader) pack(a *arrival, part int, place uint64) record {
-	b := codec.Bytes(codec.Fixed64(codec.Fixed64(codec.Fixed32(r.record[:0], 0), uint64(a.at.UnixNano())), place), r.name)
+	at, doubt := r.archive.parts[part].date(a)
+	if a.Source == "" {
+		at = at.Add(-a.Age) // a mark comes so long before its verdict
+	}
+	b := codec.Bytes(codec.Fixed64(codec.Fixed64(codec.Fixed32(r.record[:0], 0), uint64(at.UnixNano())), place), r.name)
 	if r.only == "" {
 		a.node = ""
 	}
-	b = codec.Bytes(codec.Uint(codec.Uint(codec.Fixed64(codec.Uint(b, part), a.Digest), a.Age), a.Earlier), a.node)
+	b = codec.Bytes(codec.Uint(codec.Uint(codec.Fixed64(codec.Uint(b, part), a.Digest), a.Age), a.Earlier+doubt), a.node)
+	b = codec.Uint(appendSigned(appendSigned(b, a.at.UnixMilli()-at.UnixMilli()), a.stamp.Cut), a.stamp.Held)
 	a.Entity, a.Key = "", ""
 	r.record = clientproto.AppendEvent(b, &a.Event)
 	binary.LittleEndian.PutUint32(r.record, uint32(len(r.record)))
 	return r.record
+}
+
+func appendSigned(b []byte, v int64) []byte { return codec.Uint(b, v<<1^v>>63) }
+
+func readSigned(r *codec.Reader) int64 {
+	v := r.Uint()
+	return int64(v>>1) ^ -int64(v&1)
 }
 
 // keyJudge gives sorted records to a history.
@@ -281,27 +292,50 @@ type keyJudge struct {
 	*Backtest
 	history *check.History
 	name    string // of the key in hand
+	part    *part  // of that key
 	ids     []event.ID
 	taken   int64
 	// visit, if set, gets each arrival too.
 	visit func(*arrival)
 }
 
+// newJudge returns one whose verdicts have the wall clock's times.
+func (b *Backtest) newJudge(ctx context.Context, report func(now, was *verdict.Verdict)) *keyJudge {
+	j := &keyJudge{Backtest: b}
+	j.history = check.NewHistory(ctx, b.Backtest, func(now, was *verdict.Verdict) {
+		for _, v := range [...]*verdict.Verdict{now, was} {
+			if v != nil {
+				v.UnixMilli = j.part.wall(time.UnixMilli(v.UnixMilli)).UnixMilli()
+			}
+		}
+		report(now, was)
+	})
+	return j
+}
+
 func (j *keyJudge) take(packed record) error {
 	r := codec.NewReader(packed[4:])
-	a := arrival{at: time.Unix(0, int64(r.Fixed64()))}
+	at := time.Unix(0, int64(r.Fixed64()))
 	r.Fixed64()
-	name, part, digest, age, earlier := r.View(), r.Uint(), r.Fixed64(), time.Duration(r.Uint()), time.Duration(r.Uint())
-	if a.node = r.View(); cap(j.ids)-len(j.ids) < 16 {
+	name, part, digest, age, sooner := r.View(), r.Uint(), r.Fixed64(), time.Duration(r.Uint()), time.Duration(r.Uint())
+	a := arrival{node: r.View(), at: time.UnixMilli(at.UnixMilli() + readSigned(&r))}
+	cut, held := millis(readSigned(&r)), millis(int64(r.Uint()))
+	if cap(j.ids)-len(j.ids) < 16 {
 		j.ids = make([]event.ID, 0, 1024)
 	}
 	j.ids = clientproto.ReadEvent(&r, &a.Event, j.ids)
 	a.Entity, a.Key = cluster.SplitKey(name)
-	if a.Digest, a.Age, a.Earlier = digest, age, earlier; name != j.name {
+	if a.Digest, a.Age, a.Earlier = digest, age, sooner; name != j.name {
 		if err := cmp.Or(j.endKey(), j.history.Begin(a.Entity, a.Key, j.coverage[part])); err != nil {
 			return err
 		}
-		j.name = name
+		j.name, j.part = name, j.archive.parts[part]
+		j.history.Since = j.part.earliest(j.Since)
+	}
+	if since := &j.history.Since; a.Source != "" && a.at.Before(j.Since) { // the key's own events tell more exactly where that lies
+		*since = later(*since, at.Add(1))
+	} else if a.Source != "" {
+		*since = earlier(*since, at)
 	}
 	if j.taken += min(int64(a.Seq), 1); j.taken == 1024 {
 		j.judged.Add(j.taken)
@@ -310,7 +344,7 @@ func (j *keyJudge) take(packed record) error {
 	if j.visit != nil {
 		j.visit(new(a))
 	}
-	return j.history.Add(&a.Event, a.at)
+	return j.history.Add(&a.Event, check.Arrival{At: at, Cut: cut, Held: held})
 }
 
 func (j *keyJudge) endKey() error {

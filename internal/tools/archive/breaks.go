@@ -72,7 +72,7 @@ func (a *Archive) addBreaks(p *part, coverage *check.Coverage) {
 	}
 	for _, b := range all {
 		if i := slices.IndexFunc(a.Connectors, func(c rulebook.Connector) bool { return c.Name == b.Connector }); i >= 0 {
-			coverage.AddBreak(a.Connectors[i], b.From, b.To, b.Proofs)
+			coverage.AddBreak(a.Connectors[i], p.earliest(b.From), p.latest(b.To), b.Proofs)
 		}
 	}
 }

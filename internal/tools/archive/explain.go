@@ -18,12 +18,13 @@ func (b *Backtest) Explain(ctx context.Context, a *Archive, entity, key string) 
 	var arrivals []explain.Arrival
 	var given []verdict.Verdict
 	err := b.run(ctx, a, func(ctx context.Context) *keyJudge { // one key is in one pile, which has one judge
-		history = check.NewHistory(ctx, b.Backtest, func(v, _ *verdict.Verdict) { given = append(given, v.Clone()) })
-		return &keyJudge{Backtest: b, history: history, visit: func(a *arrival) {
+		j := b.newJudge(ctx, func(v, _ *verdict.Verdict) { given = append(given, v.Clone()) })
+		history, j.visit = j.history, func(a *arrival) {
 			if a.Source != "" {
 				arrivals = append(arrivals, explain.Arrival{Event: a.Event, Node: strings.Clone(a.node), At: a.at.UTC()})
 			}
-		}}
+		}
+		return j
 	})
 	if err != nil {
 		return nil, err

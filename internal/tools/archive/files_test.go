@@ -40,7 +40,7 @@ func newRecording(t *testing.T, dir string, part cluster.Part) *recording {
 
 func (r *recording) add(at time.Time, all ...event.Event) {
 	for _, e := range all {
-		must(r.T, r.writeEvent(&arrival{e, "n1", at}))
+		must(r.T, r.writeEvent(&arrival{Event: e, node: "n1", at: at}))
 	}
 }
 
@@ -230,14 +230,14 @@ func TestRepeatsAreKnownForAGenerationAcrossRestarts(t *testing.T) {
 		must(t, err)
 		s.most = 3
 		for earlier := max(next-3, 0); earlier <= next; earlier++ {
-			if isNew, _ := s.add(identity{byte(earlier)}, dawn); isNew != (earlier == next) {
+			if isNew, _ := s.add(identity{byte(earlier)}, ticks{}); isNew != (earlier == next) {
 				t.Fatalf("at %d, %d is taken wrongly", next, earlier)
 			}
 		}
 		must(t, s.sync())
 		s.tidy()
 		committed := at
-		s.add(identity{byte(next + 1)}, dawn) // which no commit counts
+		s.add(identity{byte(next + 1)}, ticks{}) // which no commit counts
 		must(t, s.sync())
 		at = committed
 	}

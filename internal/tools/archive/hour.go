@@ -53,6 +53,7 @@ type hour struct {
 	Through  time.Time          `json:"through,omitzero"`
 	Gaps     []Gap              `json:"gaps"`
 	Breaks   []logBreak         `json:"breaks,omitempty"`
+	Clock    []stretch          `json:"clock,omitempty"`
 	Files    map[stream]*extent `json:"files"`
 	Timeouts cluster.Timeouts   `json:"timeouts"`
 	// Marks counts the verdicts that a backtest needs.

@@ -3,13 +3,17 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -20,6 +24,22 @@ type arrival struct {
 	event.Event
 	node string
 	at   time.Time
+	// The event's own Earlier has that of the stamp.
+	stamp schema.Stamp
+}
+
+// decode reads an event and its stamp as a trace log has them. See clientproto.ReadEvent.
+func (a *arrival) decode(r *codec.Reader, arena []event.ID) []event.ID {
+	arena = clientproto.ReadEvent(r, &a.Event, arena)
+	if a.stamp = schema.ReadStamp(r); a.stamp.Now != 0 {
+		a.Earlier = millis(a.stamp.Earlier)
+	}
+	return arena
+}
+
+// emitted is the millisecond from which it counts as an answer: in cluster time, if it has a stamp.
+func (a *arrival) emitted() int64 {
+	return cmp.Or(a.stamp.Now, a.at.UnixMilli()) - a.Age.Milliseconds() + a.stamp.Cut
 }
 
 // appendLine appends an event as a sender would post it, with a few more fields. One that has no time gets that of its emit.
@@ -30,33 +50,42 @@ func appendLine(b []byte, a *arrival) []byte {
 	}
 	b = verdict.AppendTime(append(b, `,"arrived":"`...), a.at.UnixMilli())
 	b = event.AppendString(append(b, `","node":`...), a.node)
-	if age := a.Age.Milliseconds(); age > 0 {
-		b = strconv.AppendInt(append(b, `,"age_ms":`...), age, 10)
-	}
-	if earlier := a.Earlier.Milliseconds(); earlier > 0 {
-		b = strconv.AppendInt(append(b, `,"earlier_ms":`...), earlier, 10)
+	for i, count := range a.counts() {
+		if count != 0 {
+			b = strconv.AppendInt(append(append(append(b, `,"`...), countNames[i]...), `":`...), count, 10)
+		}
 	}
 	return append(b, "}\n"...)
 }
 
+// countNames are the fields that have milliseconds.
+var countNames = [...]string{"age_ms", "earlier_ms", "cut_ms", "cluster_ms", "resumed_ms", "held_ms"}
+
+func (a *arrival) counts() [len(countNames)]int64 {
+	return [...]int64{a.Age.Milliseconds(), a.Earlier.Milliseconds(), a.stamp.Cut, a.stamp.Now, a.stamp.Resumed, a.stamp.Held}
+}
+
 // lineParser undoes appendLine.
 type lineParser struct {
-	parser                      event.Parser
-	arrived, node, age, earlier string
+	parser        event.Parser
+	arrived, node string
+	counts        [len(countNames)]int64
+	badCount      string
 }
 
 func newLineParser() *lineParser {
 	p := &lineParser{}
 	p.parser.Extra = func(field string, value []byte) {
-		switch text := codec.View(value); field {
-		case "arrived":
+		switch text, i := codec.View(value), slices.Index(countNames[:], field); {
+		case i >= 0:
+			var err error
+			if p.counts[i], err = strconv.ParseInt(text, 10, 41); err != nil || p.counts[i] < 0 && field != "cut_ms" {
+				p.badCount = countNames[i]
+			}
+		case field == "arrived":
 			p.arrived = text
-		case "node":
+		case field == "node":
 			p.node = strings.Trim(text, `"`)
-		case "age_ms":
-			p.age = text
-		case "earlier_ms":
-			p.earlier = text
 		}
 	}
 	return p
@@ -65,19 +94,20 @@ func newLineParser() *lineParser {
 // parse leaves an arrival that is valid until the next call.
 func (p *lineParser) parse(line []byte, a *arrival) error {
 	p.parser.Reset()
-	p.arrived, p.node, p.age, p.earlier = "", "", "0", "0"
+	p.arrived, p.node, p.badCount = "", "", ""
+	clear(p.counts[:])
 	if err := p.parser.Parse(line, &a.Event); err != nil {
 		return err
 	}
 	if a.at = (&event.Event{Time: codec.Unview(p.arrived)}).Instant(); a.at.Year() < 2000 || a.at.Year() > 2200 {
 		return errors.New(`"arrived" must be a time such as 2027-01-08T10:30:00.000Z`)
 	}
-	age, ageErr := strconv.ParseUint(p.age, 10, 39)
-	earlier, earlierErr := strconv.ParseUint(p.earlier, 10, 39)
-	if cmp.Or(ageErr, earlierErr) != nil {
-		return errors.New(`"age_ms" and "earlier_ms" must be whole numbers of milliseconds`)
+	if p.badCount != "" {
+		return fmt.Errorf("%q must be a whole number of milliseconds", p.badCount)
 	}
-	a.node, a.Age, a.Earlier = p.node, time.Duration(age)*time.Millisecond, time.Duration(earlier)*time.Millisecond
+	c := &p.counts
+	a.node, a.Age, a.Earlier = p.node, millis(c[0]), millis(c[1])
+	a.stamp = schema.Stamp{Cut: c[2], ClockReading: schema.ClockReading{Now: c[3], Resumed: c[4]}, Held: c[5]}
 	return nil
 }
 

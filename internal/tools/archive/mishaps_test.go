@@ -22,7 +22,7 @@ import (
 
 func (a *archiving) ship(m *machine, number int) {
 	all, _ := order(number, true, 0)
-	a.locked(func() { m.log.Append(all) })
+	a.locked(func() { m.log.Append(all, time.Time{}) })
 }
 
 func TestAnArchiveGoesOnAfterARestore(t *testing.T) {
@@ -110,7 +110,7 @@ func TestARepeatThatIsReadFirstDoesNotMakeAnEventLate(t *testing.T) {
 	r.halves.waiting = map[string]half{}
 	read := func(after time.Duration, all ...event.Event) {
 		for _, e := range all {
-			en := entry{arrival: arrival{e, "n1", dawn.Add(after)}, encoded: clientproto.AppendEvent(nil, &e)}
+			en := entry{arrival: arrival{Event: e, node: "n1", at: dawn.Add(after)}, encoded: clientproto.AppendEvent(nil, &e)}
 			copy(en.id[:], fmt.Sprint(e.Key, e.Type))
 			must(t, r.takeEntry(&en))
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
@@ -156,11 +155,11 @@ func decodePage(answer *schema.TracePage, node string, sent, received time.Time)
 	p := &page{TracePage: answer, skew: max(theirs.Sub(received), 0) + min(theirs.Sub(sent), 0)}
 	var ids []event.ID
 	var name []byte
-	for r := codec.NewReader(p.Events); r.Len() > 0; {
+	for all := codec.NewReader(p.Events); all.Len() > 0; {
+		r := codec.NewReader(all.Bytes())
 		unixNano := int64(r.Fixed64())
-		e, rest := entry{arrival: arrival{node: node, at: p.time(unixNano)}}, r.Rest()
-		ids = clientproto.ReadEvent(&r, &e.Event, ids)
-		e.encoded = rest[:len(rest)-r.Len()]
+		e := entry{arrival: arrival{node: node, at: p.time(unixNano)}, encoded: r.Rest()}
+		ids = e.decode(&r, ids)
 		switch {
 		case e.Entity == event.NotesEntity:
 			continue
@@ -191,6 +190,7 @@ func (a *archiver) takePage(id cluster.NodeID, n *node, p *page) error {
 		}
 		a.lose(events, from, p.time(p.LostTo), "the node "+n.Name+" crashed, or its trace log no longer had them")
 	}
+	a.noteClock(p.time(p.UnixNano), p.Clock)
 	for i := range p.entries {
 		if err := a.takeEntry(&p.entries[i]); err != nil {
 			return err
@@ -206,11 +206,12 @@ func (a *archiver) takePage(id cluster.NodeID, n *node, p *page) error {
 }
 
 // takeEntry keeps an event once. The logs are read in any order, so a repeat may have been taken for the first arrival, which a backtest needs.
+// It also needs a later try with an earlier stamp, since an answer counts from the earliest.
 func (a *archiver) takeEntry(e *entry) error {
 	if e.Type == event.AnswerType {
 		return a.writeEvent(a.halves.join(&e.arrival, e.encoded))
 	}
-	switch isNew, isEarlier := a.seen.add(e.id, e.at); {
+	switch isNew, isEarlier := a.seen.add(e.id, ticks{tickOf(e.at.UnixMilli()), tickOf(e.emitted())}); {
 	case isNew && e.HasReferences():
 		return a.writeEvent(a.halves.join(&e.arrival, e.encoded))
 	case isNew:
@@ -231,6 +232,7 @@ func (a *archiver) writeArrival(s stream, e *arrival) error {
 		a.Earliest = e.at
 	}
 	e.Hint = 0
+	a.noteClock(e.at, e.stamp.ClockReading)
 	a.Latest, a.line = later(a.Latest, e.at), appendLine(a.line[:0], e)
 	return a.write(s, a.line)
 }

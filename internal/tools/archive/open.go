@@ -36,6 +36,7 @@ type Archive struct {
 type part struct {
 	hours []*hour
 	gaps  []Gap
+	*timeline
 }
 
 func (p *part) last() *hour { return p.hours[len(p.hours)-1] }
@@ -61,6 +62,9 @@ func Open(dir string) (*Archive, error) {
 			a.parts = append(a.parts, byIndex[h.Part.Index])
 		}
 		byIndex[h.Part.Index].add(h)
+	}
+	for _, p := range a.parts {
+		p.timeline = newTimeline(p.hours)
 	}
 	if len(a.parts) < first.Part.Of {
 		cause := fmt.Sprintf("the directory has only %d of the %d parts", len(a.parts), first.Part.Of)

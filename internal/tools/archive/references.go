@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 )
@@ -25,7 +24,7 @@ type half struct {
 
 func (h *half) arrival() *arrival {
 	a := &arrival{node: h.Node, at: h.At}
-	clientproto.ReadEvent(new(codec.NewReader(h.Event)), &a.Event, nil)
+	a.decode(new(codec.NewReader(h.Event)), nil)
 	return a
 }
 
@@ -55,7 +54,7 @@ func (h *halves) join(a *arrival, encoded []byte) *arrival {
 				a, answer = answer, a
 			}
 			if late := a.at.Sub(answer.at); late > 0 { // this is a repeat, and the event had come by then
-				a.at, a.Age = answer.at, max(a.Age-late, 0)
+				a.backdate(answer, late)
 			}
 			a.Resolve(&answer.Event)
 			return a
@@ -65,6 +64,15 @@ func (h *halves) join(a *arrival, encoded []byte) *arrival {
 		return nil
 	}
 	return a // there is no room, or it conflicts with the one that waits
+}
+
+// backdate has an event arrive with one that came so much sooner. It counts from no later than before.
+func (a *arrival) backdate(with *arrival, by time.Duration) {
+	emitted, stamped := a.emitted(), a.stamp.Now != 0 && with.stamp.Now != 0
+	a.at, a.Age, a.stamp.ClockReading, a.stamp.Held, a.stamp.Cut = with.at, max(a.Age-by, 0), with.stamp.ClockReading, with.stamp.Held, 0
+	if stamped {
+		a.stamp.Cut = min(emitted, a.stamp.Now) - a.emitted()
+	}
 }
 
 // release returns the events that arrived before a time, and forgets such answers.

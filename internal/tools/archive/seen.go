@@ -6,16 +6,18 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/tools/durable"
 )
 
 const (
 	// perGeneration lines at least are remembered, and twice as many at most.
 	perGeneration = 1 << 21
-	// A file has each identity, and then its tick.
-	seenBytes = len(identity{}) + 4
+	// A file has each identity, and then its ticks.
+	seenBytes = len(identity{}) + 8
+	// The stamps of tries that state their ages differ by about this much.
+	stampJitter tick = 2
 )
 
 // identity tells a repeat from any other event or verdict.
@@ -24,11 +26,16 @@ type identity [12]byte
 // tick is a time in hundredths of a second, which wraps around after 16 months.
 type tick int32
 
+func tickOf(millis int64) tick { return tick(millis / 10) }
+
+// ticks says when an event arrived, and from when it counts.
+type ticks struct{ arrived, emitted tick }
+
 // seen has the identities of the latest lines with their earliest times, in two generations with a file each.
 type seen struct {
 	path         string
 	at           *seenPlace
-	newer, older map[identity]tick
+	newer, older map[identity]ticks
 	unsaved      []byte
 	most         int // in a generation
 }
@@ -56,28 +63,31 @@ func openSeen(path string, at *seenPlace) (s *seen, err error) {
 	return s, nil
 }
 
-func (s *seen) read(generation, most int) (ids map[identity]tick, count int, err error) {
+func (s *seen) read(generation, most int) (ids map[identity]ticks, count int, err error) {
 	text, err := os.ReadFile(s.file(generation))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, err
 	}
-	for ids = make(map[identity]tick, len(text)/seenBytes); len(text) >= seenBytes && count != most; text, count = text[seenBytes:], count+1 {
-		ids[identity(text)] = tick(binary.LittleEndian.Uint32(text[len(identity{}):]))
+	for ids = make(map[identity]ticks, len(text)/seenBytes); len(text) >= seenBytes && count != most; text, count = text[seenBytes:], count+1 {
+		both := binary.LittleEndian.Uint64(text[len(identity{}):])
+		ids[identity(text)] = ticks{tick(both), tick(both >> 32)}
 	}
 	return ids, count, nil
 }
 
-// add reports whether the identity is new, or else has only had later times.
-func (s *seen) add(id identity, at time.Time) (isNew, isEarlier bool) {
-	now := tick(at.UnixMilli() / 10)
+// add reports whether the identity is new, or else has only had later times of either kind.
+func (s *seen) add(id identity, now ticks) (isNew, isEarlier bool) {
 	first, found := s.newer[id]
 	if !found {
 		first, found = s.older[id]
 	}
-	if found && now-first >= 0 {
-		return false, false
+	if found {
+		if now.arrived-first.arrived >= 0 && now.emitted-first.emitted >= -stampJitter {
+			return false, false
+		}
+		now = ticks{now.arrived + min(first.arrived-now.arrived, 0), now.emitted + min(first.emitted-now.emitted, 0)}
 	}
-	s.newer[id], s.unsaved = now, binary.LittleEndian.AppendUint32(append(s.unsaved, id[:]...), uint32(now))
+	s.newer[id], s.unsaved = now, codec.Fixed32(codec.Fixed32(append(s.unsaved, id[:]...), uint32(now.arrived)), uint32(now.emitted))
 	return !found, found
 }
 

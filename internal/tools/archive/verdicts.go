@@ -67,7 +67,7 @@ func (a *archiver) readVerdicts(query apiclient.Query, run *verdictRun) error {
 
 func (a *archiver) takeVerdicts(run verdictRun, cursor string, at time.Time) error {
 	for line := range bytes.Lines(run.lines) {
-		if isNew, _ := a.seen.add(run.ids[0], at); isNew {
+		if isNew, _ := a.seen.add(run.ids[0], ticks{}); isNew {
 			if err := a.write(verdicts, line); err != nil {
 				return err
 			}

@@ -126,7 +126,7 @@ func (w *writer) nextHour(now time.Time) {
 	w.closeFiles()
 	w.Previous, w.Start = w.Start, later(now.UTC().Truncate(time.Second), w.Start.Add(time.Second))
 	w.stem = filepath.Join(w.dir, w.Start.Format(stemLayout)+"."+partName(w.Part))
-	w.Earliest, w.Latest, w.Gaps, w.Breaks, w.Files, w.Marks = time.Time{}, time.Time{}, []Gap{}, nil, map[stream]*extent{}, 0
+	w.Earliest, w.Latest, w.Gaps, w.Breaks, w.Clock, w.Files, w.Marks = time.Time{}, time.Time{}, []Gap{}, nil, nil, map[stream]*extent{}, 0
 }
 
 // write appends one line.

@@ -1,16 +1,51 @@
 package e2e
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"flag"
 	"fmt"
+	"io"
 	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/archive"
 	"rove.example/rove/internal/tools/local"
-	"rove.example/rove/internal/verify/known"
 )
+
+func (u *user) awaitArchive(dir string) {
+	now := time.Now()
+	u.eventually("the archive has caught up", func() bool {
+		files, err := archive.Open(dir)
+		return err == nil && files.Through().After(now)
+	})
+}
+
+func (u *user) stopAll(c *local.Cluster) {
+	var stopping sync.WaitGroup
+	for _, n := range c.Nodes {
+		stopping.Go(func() { _ = n.Stop(u.Context()) }) // a kill would leave the archive a gap
+	}
+	stopping.Wait()
+}
+
+func (u *user) startAllAfter(c *local.Cluster, outage time.Duration) {
+	time.Sleep(outage)
+	for _, n := range c.Nodes {
+		u.must(n.Start())
+	}
+	u.must(c.WaitReady(u.Context()))
+}
 
 // The cluster is down for longer than the rule's window, between a trigger and its answer.
 func TestABacktestLeavesOutTheTimeInWhichTheClusterWasDown(t *testing.T) {
@@ -20,31 +55,16 @@ func TestABacktestLeavesOutTheTimeInWhichTheClusterWasDown(t *testing.T) {
 	c := u.cluster(local.Options{Nodes: 3})
 	u.run(0, fmt.Sprintf("entity: order\nrules: [{name: answered, when: held, expect: released, within: %v}]\n", within), "rules", "put", "-", "--remove-entities")
 	u.background("archive", dir)
-	archived := func() {
-		now := time.Now()
-		u.eventually("the archive has caught up", func() bool {
-			files, err := archive.Open(dir)
-			return err == nil && files.Through().After(now)
-		})
-	}
 	post := func(typ string, seq int) {
 		line := fmt.Appendf(nil, `{"entity":"order","key":"o-1","type":%q,"source":"shop","seq":%d}`, typ, seq)
 		_, err := c.Nodes[0].Client().Post(t.Context(), line)
 		u.must(err)
 	}
 
-	archived()
+	u.awaitArchive(dir)
 	post("held", 1)
-	var stopping sync.WaitGroup
-	for _, n := range c.Nodes {
-		stopping.Go(func() { _ = n.Stop(t.Context()) }) // a kill would leave the archive a gap
-	}
-	stopping.Wait()
-	time.Sleep(within + time.Second)
-	for _, n := range c.Nodes {
-		u.must(n.Start())
-	}
-	u.must(c.WaitReady(t.Context()))
+	u.stopAll(c)
+	u.startAllAfter(c, within+time.Second)
 	post("released", 2)
 	var live map[string]string
 	u.eventually("the order is judged", func() bool {
@@ -55,12 +75,176 @@ func TestABacktestLeavesOutTheTimeInWhichTheClusterWasDown(t *testing.T) {
 	if got := tallyOf(live); got != "map[answered satisfied match:1]" {
 		t.Fatalf("the cluster gave %s", got)
 	}
-	archived()
+	u.awaitArchive(dir)
 
-	var broken error
-	output, _ := u.command(t.Context(), "check", dir).CombinedOutput() // the exit code depends on the bug
-	if got := u.outcomesIn(string(output)); !maps.Equal(got, live) {
-		broken = fmt.Errorf("the backtest gives %s:\n%s", tallyOf(got), output)
+	if output := u.run(0, "", "check", dir); !maps.Equal(u.outcomesIn(output), live) {
+		t.Errorf("the backtest gives:\n%s", output)
 	}
-	known.Bug(t, broken, "map[answered inconclusive overdue:1]")
+}
+
+var outageSeed = flag.Uint64("outage-seed", 1, "the seed of the test of backtests across outages")
+
+// Each kind of rule is there with a window that is a little or a second off too. Where the cluster's verdicts on those differ, a key is at the edge.
+const (
+	edgeWindow           = 4 * time.Second
+	stampEdge, firesEdge = 200 * time.Millisecond, time.Second
+)
+
+var timedKinds = map[string]string{
+	"plain":    "when: asked, expect: answered, within: %v",
+	"any":      "when: asked, expect: answered, order: any, within: %v",
+	"unlinked": "when: asked, require: answered, unlinked: {wait: %v}",
+}
+
+func timedRule(kind string, off time.Duration) string {
+	return fmt.Sprint(kind, "-", (edgeWindow + off).Milliseconds())
+}
+
+// timedPost is first tried some time after its emit, and then until it is acknowledged.
+type timedPost struct {
+	line                  string
+	emitted, delay, pause time.Duration
+	statesAge             bool
+	lastTry               time.Time
+}
+
+func (p *timedPost) try(ctx context.Context, url string, began time.Time) (acked bool) {
+	p.lastTry = time.Now()
+	call, _ := http.NewRequestWithContext(ctx, http.MethodPost, url+"/v1/events", strings.NewReader(p.line)) // the URL is valid
+	if p.statesAge {
+		call.Header.Set(schema.AgeHeader, fmt.Sprintf("%.3f", (time.Since(began)-p.emitted).Seconds()))
+	}
+	answer, err := http.DefaultClient.Do(call)
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	_, err = io.Copy(io.Discard, answer.Body)
+	return err == nil && answer.StatusCode == http.StatusOK
+}
+
+// randomExchange is a trigger and its answer, which may come first if it does not follow the trigger. An answer may be sent twice.
+func randomExchange(r *rand.Rand, key string, span time.Duration) (posts []timedPost) {
+	within := func(d time.Duration) time.Duration { return time.Duration(r.Int64N(int64(d))) }
+	add := func(fields string, emitted time.Duration) {
+		p := timedPost{line: fmt.Sprintf(`{"entity":"order","key":%q,"seq":1,%s}`, key, fields), emitted: emitted, statesAge: r.IntN(4) > 0}
+		if p.pause = 200*time.Millisecond + within(time.Second); r.IntN(3) == 0 {
+			p.delay = within(5 * time.Second)
+		}
+		posts = append(posts, p)
+	}
+	asked, answer := within(span), `"type":"answered","source":"bank"`
+	answered := asked + within(3*edgeWindow)
+	if r.IntN(2) == 0 {
+		answer += `,"after":{"shop":1}`
+	} else {
+		answered -= edgeWindow
+	}
+	add(`"type":"asked","source":"shop"`, asked)
+	for range 1 + r.IntN(2) {
+		add(answer, answered)
+	}
+	return posts
+}
+
+func TestABacktestEqualsTheClusterAcrossRandomOutages(t *testing.T) {
+	t.Parallel()
+	const keys, span = 1500, 25 * time.Second
+	u, dir, r := newUser(t), t.TempDir(), rand.New(rand.NewPCG(*outageSeed, 0))
+	c, text := u.cluster(local.Options{Nodes: 3}), "entity: order\nrules:\n"
+	for kind, body := range timedKinds {
+		for _, off := range []time.Duration{-firesEdge, -stampEdge, 0, stampEdge, firesEdge} {
+			text += fmt.Sprintf("  - {name: %s, "+body+"}\n", timedRule(kind, off), edgeWindow+off)
+		}
+	}
+	u.run(0, text, "rules", "put", "-", "--remove-entities")
+	u.background("archive", dir)
+	u.awaitArchive(dir)
+
+	var posting sync.WaitGroup
+	// No try meets a node that is stopping. The cluster would forget one that it refuses then, and the archive would not.
+	var stopping sync.RWMutex
+	began, exchanges := time.Now(), map[string][]timedPost{}
+	for i := range keys {
+		key := fmt.Sprint("o-", i)
+		exchanges[key] = randomExchange(r, key, span)
+		for k := range exchanges[key] {
+			p, url := &exchanges[key][k], c.Nodes[r.IntN(len(c.Nodes))].URL
+			try := func() bool {
+				stopping.RLock()
+				defer stopping.RUnlock()
+				return p.try(t.Context(), url, began)
+			}
+			posting.Go(func() {
+				for time.Sleep(time.Until(began.Add(p.emitted + p.delay))); !try() && time.Since(began) < 5*time.Minute; {
+					time.Sleep(p.pause)
+				}
+			})
+		}
+	}
+	var restarts []time.Time
+	for range 2 {
+		time.Sleep(time.Duration(4000+r.IntN(4000)) * time.Millisecond)
+		stopping.Lock()
+		u.stopAll(c)
+		stopping.Unlock()
+		u.startAllAfter(c, time.Duration(r.IntN(7000))*time.Millisecond)
+		restarts = append(restarts, time.Now())
+	}
+	posting.Wait()
+
+	type instance struct{ Key, Rule string }
+	givenAt := map[instance]time.Time{}
+	verdictsOf := func(args ...string) map[instance]string {
+		output, _ := u.command(t.Context(), args...).Output() // the exit code depends on the verdicts
+		all := map[instance]string{}
+		for line := range bytes.Lines(output) {
+			var v struct {
+				instance
+				Outcome, Reason string
+				Time            time.Time
+			}
+			u.must(json.Unmarshal(line, &v))
+			all[v.instance], givenAt[v.instance] = v.Outcome+" "+v.Reason, cmp.Or(givenAt[v.instance], v.Time)
+		}
+		return all
+	}
+	var live map[instance]string
+	u.eventually("all orders are judged", func() bool {
+		live = verdictsOf("verdicts")
+		return len(live) >= keys*5*len(timedKinds)
+	})
+	time.Sleep(firesEdge)
+	u.awaitArchive(dir)
+
+	again, compared := verdictsOf("check", dir), map[string]int{}
+	for key, posts := range exchanges {
+		statesAge := slices.ContainsFunc(posts[1:], func(p timedPost) bool { return p.statesAge })
+		followsRestart := slices.ContainsFunc(posts[1:], func(p timedPost) bool {
+			return slices.ContainsFunc(restarts, func(at time.Time) bool { return p.lastTry.Sub(at).Abs() < limits.RefusedLease+2*firesEdge })
+		})
+		for kind := range timedKinds {
+			i, edge := instance{key, timedRule(kind, 0)}, stampEdge
+			if statesAge || kind == "unlinked" { // it also matters when the deadline fires
+				edge = firesEdge
+			}
+			if live[instance{key, timedRule(kind, -edge)}] != live[instance{key, timedRule(kind, edge)}] {
+				continue
+			}
+			// Deadlines that were held back fire all at once.
+			if live[i] == "inconclusive overdue" && slices.ContainsFunc(posts[1:], func(p timedPost) bool { return p.statesAge && p.lastTry.Sub(givenAt[i]).Abs() < firesEdge }) {
+				continue
+			}
+			// An event that is past its wait counts until the deadline fires. After a restart, shards fire those at different times.
+			if kind == "unlinked" && followsRestart && live[instance{key, timedRule("any", -firesEdge)}] != "satisfied match" {
+				continue
+			}
+			if compared[kind+" "+live[i]]++; again[i] != live[i] {
+				t.Errorf("%v is %q in the cluster, and %q in the backtest: %+v", i, live[i], again[i], posts)
+			}
+		}
+	}
+	if t.Log(compared); len(again) != len(live) || min(compared["plain satisfied match"], compared["any inconclusive overdue"]) < keys/50 {
+		t.Errorf("the cluster gave %d verdicts, and the backtest %d", len(live), len(again))
+	}
 }

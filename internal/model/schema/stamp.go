@@ -1,0 +1,44 @@
+package schema
+
+import (
+	"encoding/binary"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// ClockReading is a cluster time, in milliseconds. It is zero if that is not known.
+type ClockReading struct {
+	Now int64 `json:"cluster_ms"`
+	// Resumed is the time from which the cluster went on after its last outage, or 0. Cluster time may go back only where that changes.
+	Resumed int64 `json:"resumed_ms,omitzero"`
+}
+
+// Stamp is how a node dated an event that it took in, in milliseconds. Earlier releases logged none.
+type Stamp struct {
+	ClockReading
+	// The event counts from Now less its age plus Cut, and a trigger from Earlier before that.
+	Cut, Earlier int64
+	// Held is how far deadlines were held back then, if that was more than UsualHold.
+	Held int64
+}
+
+// UsualHold is how long a cluster takes at most to fire a deadline that waits for nothing.
+const UsualHold = time.Second
+
+// Append encodes the stamp, unless it is zero.
+func (s *Stamp) Append(b []byte) []byte {
+	if s.Now == 0 {
+		return b
+	}
+	return binary.AppendVarint(codec.Uint(codec.Uint(codec.Uint(codec.Uint(b, s.Now), s.Resumed), s.Held), s.Earlier), s.Cut)
+}
+
+// ReadStamp reads all that is left, which may be nothing.
+func ReadStamp(r *codec.Reader) (s Stamp) {
+	if r.Len() > 0 {
+		s.Now, s.Resumed, s.Held, s.Earlier = int64(r.Uint()), int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
+		s.Cut, _ = binary.Varint(r.Take(r.Len()))
+	}
+	return s
+}
