@@ -1,10 +1,3 @@
-// Package clientproto is the binary protocol between a client library and a node.
-//
-// A client asks for GET /v1/stream with "Upgrade: rove-stream/1". The node
-// answers 101 and sends a Hello. From then on the client sends items: each
-// event of an Events frame, and each frame with a filter, Drops or Notes is one.
-// Both ends number a connection's items 0, 1, 2 and so on, in the order sent.
-// The node answers each item once, in any order, within 4 s.
 package clientproto
 
 import (
@@ -78,7 +71,7 @@ const (
 	Finished
 )
 
-// The kinds that only a line between a ring's writer and a drainer has. docs/reference/ring.md describes them.
+// The kinds that only a line between a ring's writer and a drainer has. docs/reference/ring.md describes them, and package ring the last two.
 const (
 	Again Kind = iota + 32
 	Open

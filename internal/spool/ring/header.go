@@ -1,6 +1,17 @@
 // Package ring is the file in which a process's events outlive it. docs/reference/ring.md has the format.
 //
 // A [Writer] appends records, and a [Cursor] reads them, trusting nothing in the file.
+//
+// # A writer with a drainer of its own
+//
+// Go's library is such a writer, and sets the flag 2 in its header. Before it renames its file, it takes a write lock with F_OFD_SETLK,
+// whose end shows its death if the socket is missing. It gets no hello on a local line. If it has no address, it may ask there
+// for a stream, which the other end passes on to a node. Otherwise it may lend its ring:
+//
+//   - The empty frame Borrow offers to drain the ring.
+//   - Lend answers with the SHA-256 of "rove cluster " and the secret in the writer's own greeting.
+//   - A drainer whose node has another secret ends the line, and offers no more. Any other goes on from the stored progress,
+//     asks for prompt answers to deciding events, and stores each new progress at once. The loan ends with the line.
 package ring
 
 import (
