@@ -576,6 +576,7 @@ paths:
     post:
       operationId: recover
       summary: Go on without data that is gone for good
+      description: A cluster that has lost both its leader and data needs this call twice.
       responses:
         "200":
           description: Recovery has begun. GET /v1/cluster shows its progress.
@@ -1291,14 +1292,14 @@ components:
               disk_needed: {type: boolean, description: Its disk may not be thrown away.}
               strays: {type: boolean, description: Its disk has monitors and verdicts which the cluster went on without.}
         shards: {$ref: "#/components/schemas/Count"}
-        under_replicated: {$ref: "#/components/schemas/Count"}
-        shards_unavailable: {$ref: "#/components/schemas/Count"}
-        shards_lost: {$ref: "#/components/schemas/Count"}
+        under_replicated: {type: integer, format: int64, minimum: 0, description: "Shards that are not fully copied, plus voters_behind. A node that hears no leader counts all shards."}
+        shards_unavailable: {type: integer, format: int64, minimum: 0, description: "Shards that are not serving."}
+        shards_lost: {type: integer, format: int64, minimum: 0, description: "Those of them that wait for a missing machine, or for `rove recover`."}
         format: {type: integer, description: The active format.}
         shards_full: {type: integer, description: "Shards that take no events, since a disk is full."}
         rules_unconfirmed: {type: array, items: {type: string}, description: The rule sets that must be put or confirmed before events are taken again.}
         shards_marking: {type: integer, description: "Shards that mark each new key, since it may be one that they lost."}
-        voters_behind: {$ref: "#/components/schemas/Count"}
+        voters_behind: {type: integer, format: int64, minimum: 0, description: "Voters that are down or behind, or must move for the group to outlive a zone."}
         epochs: {$ref: "#/components/schemas/Count"}
         rules_version: {$ref: "#/components/schemas/Count"}
         retain_ms: {type: integer, minimum: 1, description: "How long a repeated event is recognised. A sender must give up sooner."}
