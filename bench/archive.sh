@@ -39,7 +39,7 @@ hour() {
 		seq -f "{\"entity\":\"parcel\",\"key\":\"endless\",\"type\":\"scanned\",\"source\":\"s\",\"seq\":%.0f,\"arrived\":\"$at:00:00Z\"}" $(($1 * 10000 + 1)) $(($1 * 10000 + 10000))
 	} | gzip -1 >"$stem.events.jsonl.gz"
 	cp archive/*.in-force.jsonl.gz "$stem.in-force.jsonl.gz"
-	jq --arg at "$at" --arg before "$before" '.start = $at + ":00:00Z" | .through = $at + ":59:59Z" | .previous = $before | .marks = 0' archive/*.json >"$stem.json"
+	jq --arg at "$at" --arg before "$before" '.start = $at + ":00:00Z" | .through = $at + ":59:59Z" | .previous = $before | .marks = 0 | del(.clock)' archive/*.json >"$stem.json"
 }
 
 "$rove" up --port 0 >up.json 2>up.log &

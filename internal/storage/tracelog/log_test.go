@@ -230,6 +230,7 @@ func fill(l *Log, batches int, each func([]event.Event)) {
 
 func BenchmarkAppend(b *testing.B) {
 	l := open(b, b.TempDir(), Options{})
+	l.clock.Store(&Clock{Zero: time.Now().Add(-time.Hour)})
 	var spent time.Duration
 	var before, after syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
