@@ -21,7 +21,7 @@ So a guess from the silence passes late answers, as soon as it is a second too l
 **Fix.** A node gives its trace log a copy of its clock in each tick, and the log dates each event with the host's own arithmetic (`storage/tracelog/clock.go`). The stamp follows the event in its record, so earlier releases' records still read, with none.
 A backtest sorts and judges by those stamps. Gaps, breaks, verdicts and `--since` have only wall times, so each hour's summary lists the stretches in which the two clocks ran together (`tools/archive/timeline.go`). Between two stretches, a gap takes the widest reading.
 
-- Cluster time can go back, in a restore or when shards outlive the voters. A stamp therefore names the last outage, and the backtest goes on from the latest time that it has seen before that. Sorting by bare cluster time would pass late answers.
+- Cluster time can go back, in a restore or when shards outlive the voters. A stamp therefore names the last outage or restore, and the backtest goes on from the latest time that it has seen before that. Sorting by bare cluster time would pass late answers.
 - A host corrects a clock that stood still only after the event is logged. So a stamp that lies over a second from the timeline counts against the answer.
 
 **Cluster time was not enough.** The random test found four more causes. Here six of its archives, with 27,000 verdicts, were judged again with one part taken out of the files. Verdicts at a deadline's edge are counted too.
@@ -46,9 +46,17 @@ A backtest sorts and judges by those stamps. Gaps, breaks, verdicts and `--since
 **Wrong guesses.** The present watermark was logged first. But a new process's watermarks lie 6 s back, behind deadlines that fired before the stop, and 44 `violated` became `unordered` in one run.
 Starting from the disk's last time less a second then accused 18 triggers in four runs, where a second outage came while deadlines were still held. The log now keeps the highest watermark, across a planned stop too.
 
+Runs with other faults then broke the first fix in three ways:
+
+- After all nodes were paused for 7 s, 27 of 600 timely answers were `overdue`. Their first tries had been refused, which holds back only their own keys. The log now knows the keys and shards that a watermark names.
+- A restore notes no outage, so the time that it took back went unseen.
+- A paused node logged events by a clock that the cluster then gave up, and 103 of 600 were `overdue`. Only a node that is ready, and has just had a tick, now adds to the timeline.
+
+**Cost.** `BenchmarkAppend` (internal/storage/tracelog) went from 92 to 110 ns an event to between 113 and 130, in four runs each on a shared machine.
+
 **What is left.** Of the 112, in 43 a timely answer came within a second of the deadline's firing, and only the backtest passed it. The others are `unlinked` rules whose event came after its wait, at about the time of the firing.
-A try that a node logs and then refuses as it stops counts in the backtest. The cluster forgets it (`TestARefusedAnswerCountsThoughAllNodesRestart`).
+A try that a node logs and then refuses counts in the backtest. The cluster forgets it if that node stops, as in 49 and 59 of 600 keys when one node was alone for 12 s (`TestARefusedAnswerCountsThoughAllNodesRestart`).
 Reading the cluster's own `overdue` verdicts would settle those, but only for unchanged rules, and would have each backtest parse nearly all verdicts. It was not built.
 
-**Tests.** `TestABacktestEqualsTheClusterAcrossRandomOutages` (internal/verify/e2e) runs random posts and two outages on real nodes. The cluster itself shows which keys are at an edge, by the same rules with windows that are a little off. Before the fix, three seeds gave 434, 461 and 76 differences.
+**Tests.** `TestABacktestEqualsTheClusterAcrossRandomOutages` (internal/verify/e2e) runs random posts, two outages and a pause on real nodes. The cluster itself shows which keys are at an edge, by the same rules with windows that are a little off. Before the fix, and with no pause, three seeds gave 434, 461 and 76 differences.
 `TestABacktestCountsTheTimeInWhichTheClusterRan` (internal/tools/archive) has clocks that go back, stand still and leap.

@@ -88,7 +88,7 @@ type TracePage struct {
 	LostFrom int64 `json:"lost_from,omitempty"`
 	LostTo   int64 `json:"lost_to,omitempty"`
 	UnixNano int64 `json:"unix_nano"`
-	// Clock is as of UnixNano, if the node takes events.
+	// Clock is as of UnixNano, unless it is doubtful.
 	Clock ClockReading `json:"clock,omitzero"`
 	// Events has for each its length, its arrival in 8 bytes of Unix nanoseconds, the event as package clientproto encodes it, and its Stamp.
 	Events []byte `json:"-"`

@@ -10,7 +10,7 @@ import (
 // ClockReading is a cluster time, in milliseconds. It is zero if that is not known.
 type ClockReading struct {
 	Now int64 `json:"cluster_ms"`
-	// Resumed is the time from which the cluster went on after its last outage, or 0. Cluster time may go back only where that changes.
+	// Resumed is the time from which the cluster went on after its last outage or restore, or 0.
 	Resumed int64 `json:"resumed_ms,omitzero"`
 }
 
@@ -21,6 +21,8 @@ type Stamp struct {
 	Cut, Earlier int64
 	// Held is how far deadlines were held back then, if that was more than UsualHold.
 	Held int64
+	// Doubtful says that the node's time may have run on in an outage.
+	Doubtful bool
 }
 
 // UsualHold is how long a cluster takes at most to fire a deadline that waits for nothing.
@@ -31,13 +33,15 @@ func (s *Stamp) Append(b []byte) []byte {
 	if s.Now == 0 {
 		return b
 	}
-	return binary.AppendVarint(codec.Uint(codec.Uint(codec.Uint(codec.Uint(b, s.Now), s.Resumed), s.Held), s.Earlier), s.Cut)
+	b = codec.Uint(codec.Uint(codec.Uint(codec.Uint(b, s.Now), s.Resumed), s.Held), s.Earlier)
+	return binary.AppendVarint(codec.Bool(b, s.Doubtful), s.Cut)
 }
 
 // ReadStamp reads all that is left, which may be nothing.
 func ReadStamp(r *codec.Reader) (s Stamp) {
 	if r.Len() > 0 {
 		s.Now, s.Resumed, s.Held, s.Earlier = int64(r.Uint()), int64(r.Uint()), int64(r.Uint()), int64(r.Uint())
+		s.Doubtful = r.Bool()
 		s.Cut, _ = binary.Varint(r.Take(r.Len()))
 	}
 	return s

@@ -25,6 +25,8 @@ type standing struct {
 	voices  map[cluster.NodeID]voice
 	hearing time.Duration // for how long this node has been getting results
 	lease   []heard       // the latest rounds, back to the one that limits.RefusedLease of them have followed
+	holds   *Holds        // as of the round holdsOf
+	holdsOf time.Duration
 }
 
 // heard is a round, and what standing.hearing was then.

@@ -116,9 +116,16 @@ func (n *node) publishStanding() {
 // publishClock lets the trace log date events, which it takes before the core does.
 func (n *node) publishClock(ready bool) {
 	core := n.core.Peek()
-	n.trace.SetClock(&tracelog.Clock{
-		Clock: core.Clock(), Outages: core.View().Outages, Zero: n.began.Add(core.ProcessTime() - core.Now()), Watermark: core.Watermark(), Recall: core.Recall, Ready: ready,
-	})
+	clock := &tracelog.Clock{
+		Clock: core.Clock(), View: core.View(), Zero: n.began.Add(core.ProcessTime() - core.Now()), Watermark: core.Watermark(), Recall: core.Recall,
+	}
+	if ready && !core.Control().DoubtsTime() {
+		clock.SureUntil = n.began.Add(core.ProcessTime() + 2*limits.Doze)
+	}
+	if holds := core.Holds(); holds != nil {
+		clock.HeldSince = holds.Since
+	}
+	n.trace.SetClock(clock)
 }
 
 // predial connects hosts with the nodes that hold shards, so that no event waits for a handshake. Others connect when they first talk.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
@@ -19,15 +20,17 @@ const (
 // Clock lets a log date events as the node's host does, outside its loop. See journal/bugs/backtest-counts-an-outage.md.
 type Clock struct {
 	cluster.Clock
-	Outages cluster.Outages
+	View *cluster.View
 	// Zero is when cluster time would have been 0, by the monotonic clock.
 	Zero time.Time
 	// Watermark is the time up to which deadlines may fire. SetClock raises it to the latest so far, since no verdict is taken back.
 	Watermark time.Duration
+	// HeldSince, if set, gives an earlier one for some monitors, whose events wait.
+	HeldSince func(key string) time.Duration
 	// Recall, if set, dates an event that states no age by the tries that the node has refused.
 	Recall func(e *event.Event, emitted time.Duration) time.Duration
-	// Ready says that the node takes events. The time of another may run on in an outage.
-	Ready bool
+	// SureUntil is when it is too old to show that cluster time runs. A node that is paused or alone may run on in an outage.
+	SureUntil time.Time
 }
 
 // SetClock is due whenever the clock may have changed, from one goroutine. Until the first call, events get no stamps.
@@ -53,9 +56,9 @@ func (l *Log) saveWatermark() error {
 }
 
 func (c *Clock) read(now time.Time) schema.ClockReading {
-	r := schema.ClockReading{Now: max(now.Sub(c.Zero).Milliseconds(), 1)}
-	if len(c.Outages) > 0 {
-		r.Resumed = c.Outages[len(c.Outages)-1].Until.Milliseconds()
+	r := schema.ClockReading{Now: max(now.Sub(c.Zero).Milliseconds(), 1), Resumed: c.View.RestoredHistory().At.Milliseconds()}
+	if outages := c.View.Outages; len(outages) > 0 {
+		r.Resumed = max(r.Resumed, outages[len(outages)-1].Until.Milliseconds())
 	}
 	return r
 }
@@ -65,31 +68,40 @@ type stamper struct {
 	clock        *Clock
 	now, arrived time.Duration
 	stamp        schema.Stamp
+	key          []byte
 }
 
 func newStamper(c *Clock, now, arrived time.Time) stamper {
 	if c == nil {
 		return stamper{}
 	}
-	s := stamper{clock: c, now: now.Sub(c.Zero), stamp: schema.Stamp{ClockReading: c.read(now)}}
+	s := stamper{clock: c, now: now.Sub(c.Zero), stamp: schema.Stamp{ClockReading: c.read(now), Doubtful: now.After(c.SureUntil)}}
 	if s.arrived = s.now; !arrived.IsZero() {
 		s.arrived = max(arrived.Sub(c.Zero), 1)
 	}
-	if held := s.now - c.Watermark; held > schema.UsualHold {
-		s.stamp.Held = min(held, mostHeld).Milliseconds()
-	}
+	s.hold(c.Watermark)
 	return s
+}
+
+func (s *stamper) hold(watermark time.Duration) {
+	if s.stamp.Held = 0; s.now-watermark > schema.UsualHold {
+		s.stamp.Held = min(s.now-watermark, mostHeld).Milliseconds()
+	}
 }
 
 // of returns a stamp that is valid until the next call.
 func (s *stamper) of(e *event.Event) *schema.Stamp {
 	if c := s.clock; c != nil {
+		if c.HeldSince != nil {
+			s.key = cluster.AppendKey(s.key[:0], e.Entity, e.Key)
+			s.hold(min(c.Watermark, c.HeldSince(codec.View(s.key))))
+		}
 		emitted := c.Emitted(s.arrived, e.Age)
 		if e.Age == 0 && c.Recall != nil {
 			emitted = c.Recall(e, emitted)
 		}
 		s.stamp.Cut = (emitted - (s.now - e.Age)).Milliseconds()
-		s.stamp.Earlier = c.Earlier(c.Outages, emitted, s.arrived-e.Age-e.Earlier).Milliseconds()
+		s.stamp.Earlier = c.Earlier(c.View.Outages, emitted, s.arrived-e.Age-e.Earlier).Milliseconds()
 	}
 	return &s.stamp
 }

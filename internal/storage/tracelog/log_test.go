@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
 )
@@ -230,7 +231,7 @@ func fill(l *Log, batches int, each func([]event.Event)) {
 
 func BenchmarkAppend(b *testing.B) {
 	l := open(b, b.TempDir(), Options{})
-	l.clock.Store(&Clock{Zero: time.Now().Add(-time.Hour)})
+	l.clock.Store(&Clock{View: &cluster.View{}, Zero: time.Now().Add(-time.Hour)})
 	var spent time.Duration
 	var before, after syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)

@@ -185,7 +185,7 @@ func (s *Split) Tail(cursor schema.TraceCursor, wanted func(entity, key string) 
 	}
 	now := time.Now()
 	page.Cursor, page.UnixNano = cursor, now.UnixNano()
-	if clock := s.usual.clock.Load(); clock != nil && clock.Ready {
+	if clock := s.usual.clock.Load(); clock != nil && !now.After(clock.SureUntil) {
 		page.Clock = clock.read(now)
 	}
 	return page, nil

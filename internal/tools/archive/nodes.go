@@ -232,7 +232,9 @@ func (a *archiver) writeArrival(s stream, e *arrival) error {
 		a.Earliest = e.at
 	}
 	e.Hint = 0
-	a.noteClock(e.at, e.stamp.ClockReading)
+	if !e.stamp.Doubtful {
+		a.noteClock(e.at, e.stamp.ClockReading)
+	}
 	a.Latest, a.line = later(a.Latest, e.at), appendLine(a.line[:0], e)
 	return a.write(s, a.line)
 }

@@ -69,8 +69,8 @@ func (h *halves) join(a *arrival, encoded []byte) *arrival {
 // backdate has an event arrive with one that came so much sooner. It counts from no later than before.
 func (a *arrival) backdate(with *arrival, by time.Duration) {
 	emitted, stamped := a.emitted(), a.stamp.Now != 0 && with.stamp.Now != 0
-	a.at, a.Age, a.stamp.ClockReading, a.stamp.Held, a.stamp.Cut = with.at, max(a.Age-by, 0), with.stamp.ClockReading, with.stamp.Held, 0
-	if stamped {
+	a.at, a.Age, a.stamp = with.at, max(a.Age-by, 0), with.stamp
+	if a.stamp.Cut = 0; stamped {
 		a.stamp.Cut = min(emitted, a.stamp.Now) - a.emitted()
 	}
 }

@@ -54,8 +54,13 @@ func (h *hour) noteClock(at time.Time, reading schema.ClockReading) {
 // Where cluster time went back, as in a restore, running time goes on from the latest that was seen. With no readings, it is the wall clock's.
 type timeline struct {
 	runs []run // in order of their starts and of their ends
-	// zeros has the running time of cluster time 0, by a reading's Resumed.
-	zeros map[int64]time.Time
+	eras []era
+}
+
+// era is a time in which cluster time has not gone back. In it, zero is the running time of cluster time 0.
+type era struct {
+	resumed    int64
+	from, zero time.Time
 }
 
 // run is a stretch whose running time is behind the wall clock's by so much.
@@ -72,25 +77,34 @@ func newTimeline(hours []*hour) *timeline {
 		}
 	}
 	slices.SortFunc(all, func(s, t stretch) int { return s.From.Compare(t.From) })
-	t := &timeline{zeros: map[int64]time.Time{}}
-	var zero, reached, wall time.Time
+	t := &timeline{}
+	var reached, wall time.Time
 	for _, s := range all {
-		from := s.From
-		if _, known := t.zeros[s.Resumed]; !known {
-			if len(t.runs) == 0 {
-				zero = s.zero()
-			} else {
-				zero = later(zero, reached.Add(-millis(s.Resumed)))
-				from = earlier(from, later(wall, s.zero().Add(millis(s.Resumed))))
+		from, resumed := s.From, millis(s.Resumed)
+		zero, known := t.zeroOf(s.Resumed, s.From)
+		if !known || s.From.After(wall) && reached.Sub(zero.Add(millis(s.Now))) > strayBy { // the same backup may be restored again
+			if zero = s.zero(); len(t.eras) > 0 {
+				zero = later(t.eras[len(t.eras)-1].zero, reached.Add(-resumed))
+				from = earlier(from, later(wall, s.zero().Add(resumed)))
 			}
-			t.zeros[s.Resumed] = zero
+			t.eras = append(t.eras, era{s.Resumed, from, zero})
 		}
 		if s.To.After(wall) { // one that lies within another is of a node whose clock was off
-			r := run{from, s.To, s.zero().Sub(t.zeros[s.Resumed])}
+			r := run{from, s.To, s.zero().Sub(zero)}
 			t.runs, wall, reached = append(t.runs, r), r.to, later(reached, r.to.Add(-r.behind))
 		}
 	}
 	return t
+}
+
+// zeroOf returns that of the era in which a reading was taken.
+func (t *timeline) zeroOf(resumed int64, wall time.Time) (zero time.Time, known bool) {
+	for _, e := range slices.Backward(t.eras) {
+		if e.resumed == resumed && !wall.Before(e.from) {
+			return e.zero, true
+		}
+	}
+	return zero, false
 }
 
 // between returns the earliest and the latest running time of a moment. They differ where no reading shows when the cluster's clock stood.
@@ -137,7 +151,7 @@ func (t *timeline) wall(at time.Time) time.Time {
 // A host corrects the stamps of a clock that stood still or leapt only after they are logged. Here too, that doubt counts against the answer.
 func (t *timeline) date(a *arrival) (at time.Time, doubt time.Duration) {
 	earliest, latest := t.between(a.at)
-	zero, known := t.zeros[a.stamp.Resumed]
+	zero, known := t.zeroOf(a.stamp.Resumed, a.at)
 	if a.stamp.Now == 0 || !known {
 		return latest, latest.Sub(earliest)
 	}

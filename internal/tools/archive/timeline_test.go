@@ -22,11 +22,14 @@ type moment struct {
 
 // randomLife has outages, after some of which cluster time has gone back by up to so many milliseconds.
 func randomLife(r *rand.Rand, seconds, mostBack int) (all []moment) {
-	now := moment{dawn, schema.ClockReading{Now: 1_000_000}}
+	now := moment{dawn, schema.ClockReading{Now: 1_000_000, Resumed: 1_000_000}}
 	for range seconds {
 		if all = append(all, now); r.IntN(100) == 0 {
 			now.wall = now.wall.Add(millis(r.Int64N(3_600_000)))
 			now.reading.Now -= int64(r.IntN(2) * r.IntN(mostBack+1))
+			if mostBack > 0 && now.reading.Now > now.reading.Resumed+5_000 && r.IntN(3) == 0 { // to where it went the last time
+				now.reading.Now = now.reading.Resumed
+			}
 			now.reading.Resumed = now.reading.Now
 		}
 		now.wall, now.reading.Now = now.wall.Add(time.Second), now.reading.Now+1000
@@ -44,7 +47,7 @@ func TestABacktestCountsTheTimeInWhichTheClusterRan(t *testing.T) {
 		life, files := randomLife(r, seconds, 100_000), newRecording(t, dir, cluster.Part{})
 		write := func(key, typ string, seq uint64, at int, off int64) (stray bool) {
 			a := arrival{Event: event.Event{Entity: "order", Key: key, Type: typ, ID: event.ID{Source: "shop", Seq: seq}}, at: life[at].wall}
-			if a.stamp.ClockReading = life[at].reading; off != 0 && life[at-1].reading.Resumed == life[at+1].reading.Resumed {
+			if a.stamp.ClockReading = life[at].reading; off != 0 && life[at+1].wall.Sub(life[at-1].wall) == 2*time.Second {
 				a.stamp.Now, stray = a.stamp.Now+off, true
 			}
 			must(t, files.writeEvent(&a))
@@ -96,7 +99,7 @@ func TestAMomentLiesBetweenItsEarliestAndItsLatest(t *testing.T) {
 		}
 		line := newTimeline([]*hour{h})
 		for _, m := range life {
-			zero, known := line.zeros[m.reading.Resumed]
+			zero, known := line.zeroOf(m.reading.Resumed, m.wall)
 			at := zero.Add(millis(m.reading.Now))
 			if earliest, latest := line.between(m.wall); known && (earliest.Sub(at) > sameZero || at.Sub(latest) > sameZero) {
 				t.Fatalf("seed %d: %v is not between %v and %v", seed, at, earliest, latest)

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,6 +46,17 @@ func (u *user) startAllAfter(c *local.Cluster, outage time.Duration) {
 		u.must(n.Start())
 	}
 	u.must(c.WaitReady(u.Context()))
+}
+
+// pauseAllFor is no outage. The nodes then refuse the posts that have waited, and hold their keys' deadlines back.
+func (u *user) pauseAllFor(c *local.Cluster, pause time.Duration) {
+	for _, n := range c.Nodes {
+		u.must(n.Signal(syscall.SIGSTOP))
+	}
+	time.Sleep(pause)
+	for _, n := range c.Nodes {
+		u.must(n.Signal(syscall.SIGCONT))
+	}
 }
 
 // The cluster is down for longer than the rule's window, between a trigger and its answer.
@@ -105,11 +117,10 @@ type timedPost struct {
 	line                  string
 	emitted, delay, pause time.Duration
 	statesAge             bool
-	lastTry               time.Time
+	answered              time.Time
 }
 
 func (p *timedPost) try(ctx context.Context, url string, began time.Time) (acked bool) {
-	p.lastTry = time.Now()
 	call, _ := http.NewRequestWithContext(ctx, http.MethodPost, url+"/v1/events", strings.NewReader(p.line)) // the URL is valid
 	if p.statesAge {
 		call.Header.Set(schema.AgeHeader, fmt.Sprintf("%.3f", (time.Since(began)-p.emitted).Seconds()))
@@ -119,6 +130,7 @@ func (p *timedPost) try(ctx context.Context, url string, began time.Time) (acked
 		return false
 	}
 	defer answer.Body.Close()
+	p.answered = time.Now()
 	_, err = io.Copy(io.Discard, answer.Body)
 	return err == nil && answer.StatusCode == http.StatusOK
 }
@@ -149,7 +161,7 @@ func randomExchange(r *rand.Rand, key string, span time.Duration) (posts []timed
 
 func TestABacktestEqualsTheClusterAcrossRandomOutages(t *testing.T) {
 	t.Parallel()
-	const keys, span = 1500, 25 * time.Second
+	const keys, span = 2000, 33 * time.Second
 	u, dir, r := newUser(t), t.TempDir(), rand.New(rand.NewPCG(*outageSeed, 0))
 	c, text := u.cluster(local.Options{Nodes: 3}), "entity: order\nrules:\n"
 	for kind, body := range timedKinds {
@@ -191,6 +203,9 @@ func TestABacktestEqualsTheClusterAcrossRandomOutages(t *testing.T) {
 		u.startAllAfter(c, time.Duration(r.IntN(7000))*time.Millisecond)
 		restarts = append(restarts, time.Now())
 	}
+	time.Sleep(time.Duration(2000+r.IntN(2000)) * time.Millisecond)
+	u.pauseAllFor(c, time.Duration(3000+r.IntN(2000))*time.Millisecond)
+	restarts = append(restarts, time.Now())
 	posting.Wait()
 
 	type instance struct{ Key, Rule string }
@@ -221,7 +236,7 @@ func TestABacktestEqualsTheClusterAcrossRandomOutages(t *testing.T) {
 	for key, posts := range exchanges {
 		statesAge := slices.ContainsFunc(posts[1:], func(p timedPost) bool { return p.statesAge })
 		followsRestart := slices.ContainsFunc(posts[1:], func(p timedPost) bool {
-			return slices.ContainsFunc(restarts, func(at time.Time) bool { return p.lastTry.Sub(at).Abs() < limits.RefusedLease+2*firesEdge })
+			return slices.ContainsFunc(restarts, func(at time.Time) bool { return p.answered.Sub(at).Abs() < limits.RefusedLease+2*firesEdge })
 		})
 		for kind := range timedKinds {
 			i, edge := instance{key, timedRule(kind, 0)}, stampEdge
@@ -232,7 +247,7 @@ func TestABacktestEqualsTheClusterAcrossRandomOutages(t *testing.T) {
 				continue
 			}
 			// Deadlines that were held back fire all at once.
-			if live[i] == "inconclusive overdue" && slices.ContainsFunc(posts[1:], func(p timedPost) bool { return p.statesAge && p.lastTry.Sub(givenAt[i]).Abs() < firesEdge }) {
+			if live[i] == "inconclusive overdue" && slices.ContainsFunc(posts[1:], func(p timedPost) bool { return p.statesAge && p.answered.Sub(givenAt[i]).Abs() < firesEdge }) {
 				continue
 			}
 			// An event that is past its wait counts until the deadline fires. After a restart, shards fire those at different times.
