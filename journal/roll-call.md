@@ -26,7 +26,7 @@ These were weighed on paper.
 - **The roster is on the disk.** A node's restart would otherwise forget a sender that was cut off or had died, and a reboot loses the rings of a whole machine well within the pending timeout.
 - **A node reports its own old or empty disk.** At first the others noticed that from the view, but they forgot it if they restarted too. The simulator's programs then had a doubt settle while a sender was cut off.
 - **A node that leaves has heirs.** To wait for it as for a dead one would cost 30 s of doubt at each planned removal.
-- **Only time with rounds counts against a sender.** A node that is cut off can't know whether its senders have gone elsewhere.
+- **Only time with rounds counts against a sender.** A node that is cut off can't know whether its senders have gone elsewhere. Nor does time in which [all nodes refuse streams](bugs/living-processes-vanish-after-a-recovery.md).
 - **A sender that shows life is never given up,** however long it takes to answer. It has lost nothing, and the doubts that wait for it end by their own timeout.
 - **A roll with no answer is repeated.** At first it was not, since a stream loses nothing. But an agent passes over a roll while one of its rings has no stream, and a pause of 2 s then made all doubt `unsure` for a pending timeout.
 - **A silent stream stays open.** Its process may only be paused. It is reported as vanished once that stream has ended too.

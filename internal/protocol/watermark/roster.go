@@ -12,6 +12,8 @@ import (
 
 // A node answers for each sender that has named itself there, until that has finished, has answered another node, or is given up.
 // Words name only the senders that their nodes can't reach, so they cost nothing while all is well.
+//
+// Silence counts against a sender only while it could have been heard: there are results of rounds, and nodes take streams.
 
 const (
 	// rollEvery is the least time between two rolls on one stream.
@@ -59,6 +61,7 @@ type roster struct {
 	byStream map[request.RollStream]*sender
 	// exempt is a time for which a new sender need not answer, since the others have been called or vouched for.
 	exempt   time.Duration
+	shut     time.Duration // the standing's hearing when all nodes last refused streams
 	found    []*sender
 	finished finished
 	changed  bool                      // since SavedSenders
@@ -196,6 +199,9 @@ func (n *Node) speakForSenders(w *Word, m Moment) {
 // reviewSenders is due with each result. Only time in which there are results counts against a sender, since others may have it.
 func (n *Node) reviewSenders(m Moment, w *Word) {
 	r := &n.roster
+	if m.View.AwaitsConfirmation() {
+		r.shut = n.standing.hearing
+	}
 	for _, digest := range w.roll.found {
 		if s := r.byDigest[digest]; s == nil || !n.isMissing(s) || w.round <= s.vouchedIn+longestGap && s.vouchedIn != 0 {
 			continue
@@ -251,7 +257,7 @@ func (n *Node) outlasts(m Moment, s *sender) bool {
 	if !s.owes() {
 		s.calm = n.standing.hearing
 	}
-	silent, ended := n.standing.hearing-s.calm, len(s.lines) == 0
+	silent, ended := n.standing.hearing-max(s.calm, n.roster.shut), len(s.lines) == 0
 	switch {
 	case ended && m.View.Format < cluster.SixthFormat: // it may be at a node that can't say so
 		return true

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -457,5 +461,84 @@ func TestASenderIsReportedThoughTheWillOfItsNodeIsLost(t *testing.T) {
 	sender.Kill()
 	if s.Run(2 * Timeouts.Pending); !slices.Equal(slices.Compact(s.Vanished), []string{sender.Name}) {
 		t.Errorf("%q have vanished", s.Vanished)
+	}
+}
+
+// Most voters are lost or a restore is declared, and the operator takes long over each step. Some senders die meanwhile.
+func TestSilenceCountsOnlyWhileASenderCouldBeHeard(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := newStage(t, 3+2*int(seed%2), 1), rand.New(rand.NewPCG(seed, 4))
+			some := func() time.Duration { return time.Duration(random.Int64N(int64(2 * Timeouts.Pending))) }
+			var living []*Sender
+			var dead []string
+			for i := range 2 * len(s.Nodes) {
+				sender := s.NewSender(fmt.Sprint("shop.", i), s.Nodes[i/2])
+				if i%2 == 1 && seed%4 < 2 {
+					dead = append(dead, sender.Name)
+					s.After(3*time.Second+some()/2, sender.Kill)
+					continue
+				}
+				living = append(living, sender)
+				s.After(3*time.Second+some(), func() { sender.Emit(ev(sender.Name, "x", "s", 1)) })
+			}
+			s.Run(2 * time.Second)
+			if s.LeavesRulesUnconfirmed = true; seed < 4 {
+				s.home.Do(func(c *core.Core) { c.Control().DeclareRestore(0, func(error) {}) })
+			} else {
+				destroy(s.Nodes[len(s.Nodes)/2:]...)
+				s.Run(some())
+				for _, n := range s.Nodes[len(s.Nodes)/2:] {
+					n.Start()
+				}
+				s.recoverAt(s.Nodes[0])
+			}
+			s.Run(Timeouts.Pending + some())
+			s.LeavesRulesUnconfirmed = false
+			s.Run(2 * Timeouts.Pending)
+			if slices.Sort(s.Vanished); !slices.Equal(slices.Compact(s.Vanished), dead) {
+				t.Errorf("%q have vanished, and %q have died", s.Vanished, dead)
+			}
+			for _, sender := range living {
+				if sender.Holds() > 0 {
+					t.Errorf("%s still holds its event", sender.Name)
+				}
+			}
+		})
+	}
+}
+
+// It lives, and holds an event that the doubt depends on.
+func TestDoubtWaitsForASenderThatIsRefusedUntilTheRulesAreConfirmed(t *testing.T) {
+	s, sender := rollStage(t)
+	s.LeavesRulesUnconfirmed = true
+	s.home.Do(func(c *core.Core) { c.Control().DeclareRestore(0, func(error) {}) })
+	s.awaitReset()
+	s.Run(time.Second)
+	sender.Emit(causeEvent)
+	s.Run(2 * Timeouts.Pending)
+	sender.Cut, s.LeavesRulesUnconfirmed = true, false
+	a := s.askAll(s.home, func(*asking) {})
+	s.awaitHearing(a, cluster.Unheard, Timeouts.Pending-5*time.Second)
+	sender.Cut = false
+	if s.awaitHearing(a, cluster.AllHeard, 5*time.Second); sender.Holds() > 0 {
+		t.Error("all are heard, while the sender holds its event")
+	}
+}
+
+func TestAProcessThatVanishesWhileShardsMarkKeepsItsServiceAndTime(t *testing.T) {
+	s := raceStage(t)
+	s.restoreInPlace()
+	s.await(time.Minute, "the cluster is healthy", s.Healthy)
+	notice := event.Vanished("shop.1", time.Unix(0, 0))
+	s.home.Do(func(c *core.Core) {
+		c.Submit(request.Batch{Events: []event.Event{notice}, Sink: eventSink{answer: func(request.Result) {}}})
+	})
+	s.Run(2 * Timeouts.Pending)
+	all, err := s.ReadAll()
+	if err != nil || len(all) != 1 || all[0].Reason != verdict.Dropped || !strings.Contains(all[0].Message, "shop, last heard at 1970") {
+		t.Errorf("the verdicts are %+v (%v)", all, err)
 	}
 }

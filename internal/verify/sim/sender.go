@@ -116,8 +116,9 @@ func (s *Sender) Leave() {
 // Move opens a stream to another node, and leaves the last one silent.
 func (s *Sender) Move(to *Node) { s.open(to) }
 
+// open is refused while the rules await confirmation, as by a real node.
 func (s *Sender) open(n *Node) {
-	if n != nil && n.Ready() {
+	if n != nil && n.Ready() && !n.Core.View().AwaitsConfirmation() {
 		st := &senderStream{node: n, process: n.Core}
 		s.stream, s.knownAt = st, min(s.knownAt, s.world.Now)
 		st.say(func(r core.Roster) { r.Opened(s.Name, st) })
