@@ -150,3 +150,25 @@ func TestAKeyStaysThoughFullDisksRefuseItsEventAmongMany(t *testing.T) {
 		return s.inconclusiveFor(verdict.Expired, s.refuseOnFullDisks(ev("k", "b", "s", 2), amongMany))
 	})
 }
+
+// The node refuses an event that is no answer, and its sender has that stored elsewhere at once.
+func TestAnEventThatAStartingNodeRefusedHoldsNoTimeoutOnceItIsStored(t *testing.T) {
+	knownOnlyWith(t, "late by", func(t *testing.T, refused bool) error {
+		const promised = 5 * time.Second
+		s := raceStage(t)
+		reader, n := s.follow(s.home), s.followingSpare()
+		s.restartOnPurpose(n)
+		s.await(time.Minute, "the node is back", n.Ready)
+		s.ack(s.home, askEvent)
+		due := s.Now + raceWithin
+		if s.Run(raceWithin - 100*ms); refused {
+			n.Refuse(0, causeEvent)
+		}
+		s.ack(s.home, causeEvent)
+		s.await(time.Minute, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
+		if late := s.Now - due; late > promised {
+			return fmt.Errorf("the timeout is late by %v", late)
+		}
+		return nil
+	})
+}

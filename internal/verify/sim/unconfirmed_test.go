@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -39,9 +41,9 @@ func (s *stage) wantViolatedOnceConfirmed(n *Node, key string) {
 }
 
 // recoverAfterRefusing cuts two nodes off, has the first refuse an event some time later, and recovers them without the others.
-func (s *stage) recoverAfterRefusing(wait time.Duration, survivors ...*Node) {
+func (s *stage) recoverAfterRefusing(rules string, wait time.Duration, survivors ...*Node) {
 	s.t.Helper()
-	s.putRules(laxRules)
+	s.putRules(rules)
 	s.Net.Blocked = func(from, to *Node, _ []byte) bool {
 		return slices.Contains(survivors, from) != slices.Contains(survivors, to)
 	}
@@ -59,7 +61,7 @@ func TestARefusedEventWaitsForTheRulesAfterARecovery(t *testing.T) {
 			t.Parallel()
 			s := newStage(t, 5, 1)
 			n := s.members()[first]
-			s.recoverAfterRefusing(3*time.Second, n, s.members()[first+1])
+			s.recoverAfterRefusing(laxRules, 3*time.Second, n, s.members()[first+1])
 			s.wantViolatedOnceConfirmed(n, "k")
 		})
 	}
@@ -69,7 +71,7 @@ func TestARefusedEventWaitsForTheRulesAfterARecovery(t *testing.T) {
 func TestAnEventThatAHomeLoggedAsItWasCutOffDoesNotPass(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 1)
-	s.recoverAfterRefusing(0, s.home, s.backup)
+	s.recoverAfterRefusing(laxRules, 0, s.home, s.backup)
 	for range 2 {
 		s.Run(5 * time.Second)
 		if err := differs(s.outcomesOf("k", "r"), []verdict.Outcome{verdict.Inconclusive}); err != nil {
@@ -210,4 +212,18 @@ func TestRandomRecoveriesTurnNoTimeoutIntoAPass(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The host left them out of its pass, and the replica that retracts that has no rules.
+func TestARetractedPassHasItsRulesAnnotations(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.recoverAfterRefusing(strings.Replace(laxRules, "name: r,", "name: r, annotations: {runbook: here},", 1), 0, s.home, s.backup)
+	s.Run(5 * time.Second)
+	all, err := s.ReadAll()
+	i := slices.IndexFunc(all, func(v verdict.Verdict) bool { return v.Rule == "r" && v.Reason == verdict.StateLost })
+	if err != nil || i < 0 {
+		t.Fatalf("the verdicts are %v (%v)", all, err)
+	}
+	known.Bug(t, differs(all[i].Annotations.Map()["runbook"], "here"), "got , want")
 }
