@@ -2,10 +2,15 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"path/filepath"
 	"testing"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/spool/agent"
+	"rove.example/rove/internal/spool/drain"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -20,6 +25,29 @@ func TestAClientWithNoURLSendsThroughItsDirectorysDrainer(t *testing.T) {
 			t.Fatalf("the node has %+v", node.Events())
 		}
 		stop()
+	}
+}
+
+func TestADrainerLeavesASilentNodeOnceAClientWithNoURLDoes(t *testing.T) {
+	t.Parallel()
+	node, spool, ended := streamtest.Start(t, 1), streamtest.Spool(t), make(chan error, 1)
+	silent := drain.Node{Name: "silent", Dial: func(ctx context.Context) (*clientproto.Conn, error) {
+		<-ctx.Done()
+		select {
+		case ended <- ctx.Err():
+		default:
+		}
+		return nil, ctx.Err()
+	}}
+	route := agent.WithToken("", append([]drain.Node{silent}, node.Itself()...))
+	t.Cleanup(must(agent.New(t.Context(), slog.New(slog.DiscardHandler)).Watch([]agent.Place{{Prefix: spool + "/"}}, route)))
+	c := start(t, client.Options{Spool: spool})
+	c.Emit(t.Context(), "parcel", "P1", "paid")
+	if flush(c); len(node.Events()) != 1 {
+		t.Fatalf("the second node has %+v", node.Events())
+	}
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Errorf("the drainer waited for longer than its client: %v", err)
 	}
 }
 

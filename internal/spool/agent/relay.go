@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 
-	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/spool/ring"
 )
@@ -27,7 +26,14 @@ func (r *relay) serve(ctx context.Context, conn net.Conn) {
 	if _, err := http.ReadRequest(bufio.NewReader(io.LimitReader(conn, maxRequestBytes))); err != nil {
 		return
 	}
-	node, err := r.dial(ctx)
+	// The writer's patience bounds the dial, since its next request waits behind this one. It sends nothing before the welcome.
+	dialling, giveUp := context.WithCancel(ctx)
+	from := bufio.NewReader(conn)
+	go func() {
+		defer giveUp()
+		_, _ = from.Peek(1)
+	}()
+	node, err := r.dial(dialling)
 	if err != nil {
 		_, _ = io.WriteString(conn, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"+err.Error())
 		return
@@ -40,7 +46,9 @@ func (r *relay) serve(ctx context.Context, conn net.Conn) {
 			_, _ = io.Copy(conn, node.Reader)
 		}
 	}()
-	_, _ = io.Copy(node, conn)
+	if <-dialling.Done(); ctx.Err() == nil {
+		_, _ = io.Copy(node, from)
+	}
 }
 
 func (r *relay) dial(ctx context.Context) (conn *clientproto.Conn, _ error) {
@@ -48,8 +56,6 @@ func (r *relay) dial(ctx context.Context) (conn *clientproto.Conn, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, limits.Answer)
-	defer cancel()
 	r.turn++
 	return nodes[(r.turn-1)%len(nodes)].Dial(ctx)
 }
