@@ -102,6 +102,33 @@ func TestABusyClientKeepsItsRing(t *testing.T) {
 	eventually(t, "a thousand events a second go on its own stream", func() bool { return emitFor(time.Second/2) == 0 })
 }
 
+func TestARingIsLentToADrainerThatCameBeforeTheLastOneLeft(t *testing.T) {
+	l := newLending(t)
+	leave := l.stopBorrower
+	l.borrower = streamtest.Start(t, 4)
+	l.borrower.Drain(t, l.spool)
+	time.Sleep(time.Second / 4) // it makes its offer
+	leave()
+	l.awaitLoan()
+}
+
+func TestRollCallsKeepNoClientFromLending(t *testing.T) {
+	l := newLending(t)
+	l.awaitAnswers()
+	l.stopBorrower()
+	l.borrower.Drain(t, l.spool)
+	before, heard := len(l.borrower.Events()), l.first.Heard()
+	var called time.Time
+	eventually(t, "the ring is lent again", func() bool {
+		if l.emit("scanned"); time.Since(called) > time.Second/2 { // as in a cluster that always has some doubt
+			called = time.Now()
+			l.first.CallRoll()
+		}
+		time.Sleep(calmGap)
+		return len(l.borrower.Events()) > before && l.first.Heard() > heard
+	})
+}
+
 func TestARingIsNotLentToAnotherCluster(t *testing.T) {
 	l := newLending(t)
 	l.awaitAnswers()

@@ -111,10 +111,11 @@ func (s *Drainer) lends(atHome, patient bool) bool {
 		l.busy, l.acked, l.countedAt = float64(acked-l.acked) > busyRate*span.Seconds(), acked, now
 	}
 	if !l.lent.Load() {
-		if l.busy || !atHome || !patient || !s.pace.onBeat.Load() || s.pace.chime.Load() == nil {
+		if l.busy || !atHome || s.pace.chime.Load() == nil {
 			l.since = now
 		}
-		if now-l.since < max(l.calm, minCalm) || !s.config.Borrower.Ready() || !s.beginLoan(now) {
+		onBeat := patient && s.pace.onBeat.Load() // now is enough, since any doubt's roll call takes a drainer off it
+		if !onBeat || now-l.since < max(l.calm, minCalm) || !s.config.Borrower.Ready() || !s.beginLoan(now) {
 			return false
 		}
 	}
