@@ -119,6 +119,9 @@ type Conn struct {
 	Clocks bool
 	// Ages says that the other end knows ages, and the frames from Sender on.
 	Ages bool
+	// Asked is when the request was about to be written, or at the node when it arrived. Clock frames count from it.
+	// The Hello would not do: a client may read that late, and the node would take the delay for transit.
+	Asked time.Time
 }
 
 // Close never waits. It leaves out TLS's farewell, which waits 5 s for a frozen node, and which whole frames don't need.
@@ -127,6 +130,11 @@ func (c *Conn) Close() error {
 		return secure.NetConn().Close()
 	}
 	return c.Conn.Close()
+}
+
+// AppendClock appends the Clock frame for what is written now.
+func (c *Conn) AppendClock(b []byte, now time.Time) []byte {
+	return AppendNumber(b, Clock, uint64(now.Sub(c.Asked).Milliseconds()))
 }
 
 // farewellTime is how long a full socket may hold a farewell up.
@@ -276,6 +284,7 @@ func (c *Conn) upgrade(node *url.URL, token string, wishes []string) error {
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
+	c.Asked = time.Now()
 	if err := request.Write(c.Conn); err != nil {
 		return err
 	}

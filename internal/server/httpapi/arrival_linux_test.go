@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -137,6 +139,36 @@ func TestTimeInTheSocketCountsTowardsAnEventsAge(t *testing.T) {
 			c.locked(func() {
 				if c.age < pause/2 {
 					t.Errorf("an event that had waited %v has the age %v", pause, c.age)
+				}
+			})
+		})
+	}
+}
+
+// Whoever is paused during the handshake, an event's age grows by its own time on the way, and by no other.
+func TestAPauseInAHandshakeAgesNoEvent(t *testing.T) {
+	t.Parallel()
+	const pause, kernelError = 600 * time.Millisecond, 30 * time.Millisecond
+	for pauses := range time.Duration(8) {
+		node, client, onTheWay := pauses&1*pause, pauses>>1&1*pause, pauses>>2*pause
+		t.Run(fmt.Sprint("node ", node, ", client ", client, ", frame ", onTheWay), func(t *testing.T) {
+			t.Parallel()
+			s := startWith(t, Options{}, func(s *httptest.Server) {
+				s.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+					time.Sleep(node)
+					return s.Config.Handler.(*Server).withConnection(ctx, conn)
+				}
+				s.Start()
+			}).dial()
+			time.Sleep(client)
+			e, written := parcel("paid"), time.Now()
+			frames := clientproto.AppendFrame(s.conn.AppendClock(nil, written), clientproto.Events, clientproto.AddAge(clientproto.AppendEvent(nil, &e), 0, time.Second))
+			time.Sleep(onTheWay)
+			s.write(frames)
+			s.expect(0, clientproto.Acked)
+			s.locked(func() {
+				if added, took := s.statedAge-time.Second, time.Since(written); added < onTheWay/2 || added > took+kernelError {
+					t.Errorf("the event has aged by %v in %v", added, took)
 				}
 			})
 		})

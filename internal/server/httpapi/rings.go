@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/server/access"
@@ -75,13 +76,13 @@ func (s *Server) itself(token string) []drain.Node {
 		if err := standing.refusesEvents(); err != nil {
 			return nil, err
 		}
-		pipe := poll.NewPipe()
+		pipe, asked := poll.NewPipe(), time.Now()
 		hello := s.hello(standing)
 		hello.Secret = standing.View.ContextSecret
-		if err := s.serveStream(&clientproto.Conn{Conn: pipe, Greeting: hello, Ages: true}, standing, token, true, false); err != nil {
+		if err := s.serveStream(&clientproto.Conn{Conn: pipe, Greeting: hello, Ages: true, Asked: asked}, standing, token, true, false); err != nil {
 			return nil, err
 		}
-		return &clientproto.Conn{Conn: pipe, Reader: bufio.NewReaderSize(pipe, 1024), Greeting: hello, Clocks: true, Ages: true}, nil
+		return &clientproto.Conn{Conn: pipe, Reader: bufio.NewReaderSize(pipe, 1024), Greeting: hello, Clocks: true, Ages: true, Asked: asked}, nil
 	}
 	return []drain.Node{{Name: "on this line", Dial: dial}}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
@@ -30,6 +31,7 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 	}
 	hello := s.hello(standing)
 	hello.Secret = standing.View.ContextSecret
+	arrived := connectionOf(r).lastArrival()
 	conn, err := clientproto.Accept(w, r, hello)
 	if errors.Is(err, clientproto.ErrNotUpgrade) || errors.Is(err, clientproto.ErrOldClient) {
 		s.refuse(w, r, refusal(schema.BadRequest, "%v", err))
@@ -37,6 +39,9 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 	} else if err != nil {
 		s.log.Debug("stream not opened", "from", r.RemoteAddr, "error", err)
 		return
+	}
+	if conn.Asked = arrived; !conn.Ages { // a connector of 5a0151f3 counts from the Hello
+		conn.Asked = time.Now()
 	}
 	if err := s.serveStream(conn, standing, bearer(r), clientproto.WantsDeciding(r), clientproto.WantsBeat(r)); err != nil {
 		s.log.Warn("stream not opened", "from", r.RemoteAddr, "error", err)
@@ -49,7 +54,7 @@ func (s *Server) serveStream(conn *clientproto.Conn, standing *Standing, token s
 	if conn.Reader != nil {
 		early, _ = conn.Reader.Peek(conn.Reader.Buffered())
 	}
-	stream, err := s.ingest.Serve(conn.Conn, early)
+	stream, err := s.ingest.Serve(conn.Conn, early, conn.Asked)
 	if err != nil {
 		return err
 	}

@@ -89,13 +89,14 @@ func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) 
 }
 
 // Serve takes over a connection whose greeting is done, and of which some bytes may have been read already.
-func (s *Server) Serve(conn net.Conn, alreadyRead []byte) (*Stream, error) {
+// Its Clock frames count from asked, or from before.
+func (s *Server) Serve(conn net.Conn, alreadyRead []byte, asked time.Time) (*Stream, error) {
 	adopted, err := s.poller.Adopt(conn)
 	if err != nil {
 		return nil, err
 	}
 	adopted.Poller().OnTick(s.deferred.flush)
-	stream := newStream(s, adopted)
+	stream := newStream(s, adopted, asked)
 	stream.owesFarewell = true
 	s.alive.streams.Store(stream, nil)
 	adopted.Serve(stream, alreadyRead)

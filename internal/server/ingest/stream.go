@@ -71,8 +71,8 @@ type Stream struct {
 	lifeShownAt   time.Time
 }
 
-func newStream(s *Server, conn *poll.Conn) *Stream {
-	st := &Stream{server: s, conn: conn, sender: request.Sender(s.lastSender.Add(1)), transit: transit{opened: time.Now()}}
+func newStream(s *Server, conn *poll.Conn, asked time.Time) *Stream {
+	st := &Stream{server: s, conn: conn, sender: request.Sender(s.lastSender.Add(1)), transit: transit{opened: asked}}
 	st.open, st.closed = context.WithCancel(context.Background())
 	st.flushNow = st.flush
 	st.setRation(minRation)

@@ -15,6 +15,7 @@ const (
 
 // transit tells from a client's Clock frames how long its events have lain in sockets. The kernel knows that only of the last byte.
 type transit struct {
+	// opened is no earlier than the client's origin. So a lead is at most its frame's transit, and the least may start at 0.
 	opened time.Time
 	// written is the client's clock in its latest frame, if it has sent any.
 	written time.Duration

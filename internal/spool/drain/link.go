@@ -36,7 +36,6 @@ type link struct {
 	ctx       context.Context
 	end       context.CancelCauseFunc
 	tasks     sync.WaitGroup
-	opened    time.Time
 	questions chan []clientproto.Question // nil until the first
 
 	piped
@@ -80,7 +79,7 @@ type stream struct {
 }
 
 func newLink(s *Drainer, conn *clientproto.Conn, index int) *link {
-	return &link{drainer: s, conn: conn, opened: time.Now(), index: index, due: true, returnAt: s.now() + s.returnAfter, stalledItems: map[uint64]bool{}}
+	return &link{drainer: s, conn: conn, index: index, due: true, returnAt: s.now() + s.returnAfter, stalledItems: map[uint64]bool{}}
 }
 
 // retainOf is how long the node recognises a repeat of an item.
@@ -265,7 +264,7 @@ func (l *link) batch(b []byte) []byte {
 			b, frame = append(b, it.data...), -1
 		} else {
 			if !clocked {
-				b, clocked = clientproto.AppendNumber(b, clientproto.Clock, uint64(time.Since(l.opened).Milliseconds())), true
+				b, clocked = l.conn.AppendClock(b, time.Now()), true
 			}
 			if awaited := marking && (it.decides || all); frame < 0 || awaited != marked {
 				marked = awaited

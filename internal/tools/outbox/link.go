@@ -21,7 +21,6 @@ type link struct {
 	*nodestream.Stream[row]
 	// load is what the open rows add up to, and probes what those of stalled keys do.
 	load, probes load
-	opened       time.Time
 	roll         *roll // that is unanswered, or nil
 }
 
@@ -49,7 +48,7 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 	var frames []byte
 	now := time.Now()
 	if l.Conn.Ages {
-		frames = clientproto.AppendNumber(nil, clientproto.Clock, uint64(now.Sub(l.opened).Milliseconds()))
+		frames = l.Conn.AppendClock(nil, now)
 	}
 	frames, start := l.BeginEvents(frames, false)
 	add := func(e *event.Event, emitted span) {

@@ -175,7 +175,7 @@ func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (ans
 		if err != nil {
 			return nil, err
 		}
-		r.link = &link{Stream: stream, opened: time.Now()}
+		r.link = &link{Stream: stream}
 		if err := r.introduce(ctx); err != nil {
 			return nil, err
 		}
