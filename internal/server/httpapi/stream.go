@@ -54,10 +54,13 @@ func (s *Server) serveStream(conn *clientproto.Conn, standing *Standing, token s
 	if conn.Reader != nil {
 		early, _ = conn.Reader.Peek(conn.Reader.Buffered())
 	}
+	s.metrics.streams.Inc() // before it can have an answer
 	stream, err := s.ingest.Serve(conn.Conn, early, conn.Asked)
 	if err != nil {
+		s.metrics.streams.Dec()
 		return err
 	}
+	context.AfterFunc(stream.Open(), s.metrics.streams.Dec)
 	told := &greeting{hello: conn.Greeting}
 	if deciding {
 		told.deciding = s.deciding.of(standing.Rules)
@@ -75,12 +78,10 @@ func (s *Server) serveStream(conn *clientproto.Conn, standing *Standing, token s
 	return nil
 }
 
-// attend counts a stream while it lasts, and ends it when the server closes or its token is withdrawn.
+// attend lists a stream while it lasts, and ends it when the server closes or its token is withdrawn.
 func (s *Server) attend(stream *ingest.Stream, token string, told *greeting) {
 	s.greeted.Store(stream, told)
 	defer s.greeted.Delete(stream)
-	s.metrics.streams.Inc()
-	defer s.metrics.streams.Dec()
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	defer context.AfterFunc(stream.Open(), cancel)()
