@@ -125,3 +125,41 @@ func TestAProcessThatIsAdmittedWhileItChecksItsTimeDoesNotStartAgain(t *testing.
 		t.Error("the process has started again")
 	}
 }
+
+// The survivor's last message has waited for a link through its pause. An age that spans the time which is then left out must be cut.
+func TestAMessageFromBeforeAPauseHidesNoOutage(t *testing.T) {
+	for seed := range uint64(16) {
+		w := running(t, seed, 3, 16)
+		w.lenient = true
+		survivor, others := w.nodes[0], w.nodes[1:]
+		if _, err := w.putRules(survivor, "with deadlines"); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Second)
+		kill(others...)
+		var last []byte
+		w.tap = func(msg []byte) { last = msg }
+		w.run(7 * time.Second)
+		w.tap, survivor.paused = nil, true
+		before, since := survivor.Now(survivor.time()), w.now
+		start(others...)
+		for _, m := range others {
+			m.SetDiskStalled(true) // so they elect nobody yet
+		}
+		w.run(6 * time.Second)
+		for _, m := range others {
+			m.do(m.Control, func() { _ = m.Receive(m.time(), slices.Clone(last)) }) // only its time matters
+		}
+		survivor.resume()
+		w.run(20 * ms)
+		for _, m := range others {
+			m.SetDiskStalled(false)
+		}
+		w.settle()
+		for _, m := range w.nodes {
+			if lost, steady := w.now-since-(m.Now(m.time())-before), m.Clock(m.time()).SteadySince; lost > 100*ms && steady < before-time.Second {
+				t.Errorf("seed %d: %s has left out %v after %v, and takes its time for steady since %v", seed, m.name, lost, before, steady)
+			}
+		}
+	}
+}
