@@ -55,8 +55,10 @@ Runs with other faults then broke the first fix in three ways:
 **Cost.** `BenchmarkAppend` (internal/storage/tracelog) went from 92 to 110 ns an event to between 113 and 130, in four runs each on a shared machine.
 
 **What is left.** Of the 112, in 43 a timely answer came within a second of the deadline's firing, and only the backtest passed it. The others are `unlinked` rules whose event came after its wait, at about the time of the firing.
-A try that a node logs and then refuses counts in the backtest. The cluster forgets it if that node stops, as in 49 and 59 of 600 keys when one node was alone for 12 s (`TestARefusedAnswerCountsThoughAllNodesRestart`).
 Reading the cluster's own `overdue` verdicts would settle those, but only for unchanged rules, and would have each backtest parse nearly all verdicts. It was not built.
+
+One difference is open. A try that a node logs and then refuses counts in the backtest, but the cluster forgets it if that node stops (`TestABacktestLeavesOutATryThatTheClusterNeverTook`).
+With one node alone for 12 s under posts, eight runs had 58 to 105 such keys of 600. Most were timely answers that only the backtest passed, and 1 to 41 were `overdue` only there. Logging refusals would not settle it, since a refused event may still be committed.
 
 **Tests.** `TestABacktestEqualsTheClusterAcrossRandomOutages` (internal/verify/e2e) runs random posts, two outages and a pause on real nodes. The cluster itself shows which keys are at an edge, by the same rules with windows that are a little off. Before the fix, and with no pause, three seeds gave 434, 461 and 76 differences.
 `TestABacktestCountsTheTimeInWhichTheClusterRan` (internal/tools/archive) has clocks that go back, stand still and leap.

@@ -20,8 +20,10 @@ import (
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/archive"
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/known"
 )
 
 func (u *user) awaitArchive(dir string) {
@@ -262,4 +264,38 @@ func TestABacktestEqualsTheClusterAcrossRandomOutages(t *testing.T) {
 	if t.Log(compared); len(again) != len(live) || min(compared["plain satisfied match"], compared["any inconclusive overdue"]) < keys/50 {
 		t.Errorf("the cluster gave %d verdicts, and the backtest %d", len(live), len(again))
 	}
+}
+
+// The last node logs a trigger that it can't commit, and stops. The cluster counts from the retry, which states no age.
+func TestABacktestLeavesOutATryThatTheClusterNeverTook(t *testing.T) {
+	t.Parallel()
+	const within, trigger = 3 * time.Second, `{"entity":"order","key":"o-1","type":"held","source":"shop","seq":1}` + "\n"
+	u, dir := newUser(t), t.TempDir()
+	c := u.cluster(local.Options{Nodes: 3})
+	u.run(0, fmt.Sprintf("entity: order\nrules: [{name: answered, when: held, expect: released, within: %v}]\n", within), "rules", "put", "-", "--remove-entities")
+	u.background("archive", dir)
+	u.awaitArchive(dir)
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
+	if _, err := c.Nodes[0].Client().Post(t.Context(), []byte(trigger)); err == nil {
+		t.Fatal("one node has acknowledged an event")
+	}
+	c.Nodes[0].Kill()
+	u.startAllAfter(c, 0)
+	time.Sleep(within + time.Second)
+	_, err := apiclient.Retry(t.Context(), func() (schema.Acked, error) {
+		return c.Nodes[0].Client().Post(t.Context(), []byte(trigger+`{"entity":"order","key":"o-1","type":"released","source":"shop","seq":2}`))
+	})
+	u.must(err)
+	u.eventually("the cluster passes the order", func() bool {
+		output, _ := u.command(t.Context(), "verdicts").Output()
+		return bytes.Contains(output, []byte("satisfied"))
+	})
+	u.awaitArchive(dir)
+
+	var broken error
+	if output, _ := u.command(t.Context(), "check", dir).Output(); !bytes.Contains(output, []byte("satisfied")) { // the kills leave gaps
+		broken = fmt.Errorf("the backtest gives %s", tallyOf(u.outcomesIn(string(output))))
+	}
+	known.Bug(t, broken, "answered inconclusive")
 }
