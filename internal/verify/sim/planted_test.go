@@ -503,7 +503,7 @@ var bugs = []bug{
 	},
 	{
 		name: "ages-are-ignored", file: "protocol/host/arrivals.go",
-		old: "e.Emitted = max(b.arrived-e.Age, earliest) + b.behind", with: "if e.Emitted = max(b.arrived-e.Age, earliest) + b.behind; PLANTED { e.Emitted = b.arrived }",
+		old: "e.Emitted = clock.Emitted(b.arrived, e.Age)", with: "if e.Emitted = clock.Emitted(b.arrived, e.Age); PLANTED { e.Emitted = b.arrived }",
 		tests: []string{"TestRandomFaultsPassNoLateAnswer", "TestAnArrivalCountsThoughTheHostOfItsRetryCrashes"},
 	},
 	{
@@ -513,7 +513,7 @@ var bugs = []bug{
 	},
 	{
 		name: "an-age-counts-an-outage", file: "protocol/host/arrivals.go",
-		old: "for i := range b.Events {", with: "if PLANTED { earliest = 1 }\n\tfor i := range b.Events {",
+		old: "for i := range b.Events {", with: "if PLANTED { clock = new(*clock); clock.SteadySince = 0 }\n\tfor i := range b.Events {",
 		tests: []string{"TestAnAgeLeavesOutTheTimeInWhichTheClusterWasDown"},
 	},
 	{
