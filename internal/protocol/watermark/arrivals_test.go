@@ -1,8 +1,12 @@
 package watermark
 
 import (
+	"sync"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/event"
 )
 
 // Nodes that crashed by turns would otherwise pass such a key on without end.
@@ -13,4 +17,25 @@ func TestAProcessInheritsNoKeyThatIsOlderThanItself(t *testing.T) {
 	if _, taken := s.orphans[younger]; !taken || len(s.orphans) != 1 {
 		t.Errorf("it holds %v", s.orphans)
 	}
+}
+
+// The trace log recalls on the goroutines of a node's callers. The race detector sees a missing lock, and mostly so does the map.
+func TestAnyGoroutineMayRecallWhileANodeSpeaks(t *testing.T) {
+	const first, retry = time.Second, time.Hour
+	var s arrivals
+	var both sync.WaitGroup
+	both.Go(func() {
+		for range 20_000 {
+			s.Waits("k", &event.Event{Emitted: first}, first, first)
+			s.Postpone(0, first)
+			s.speak(&Word{}, 2*limits.RefusedLease)
+		}
+	})
+	for range 20_000 {
+		e := event.Event{Emitted: retry}
+		if known := s.Recall("k", &e); known != (e.Emitted == first) {
+			t.Errorf("it counts from %v, and is known: %v", e.Emitted, known)
+		}
+	}
+	both.Wait()
 }
