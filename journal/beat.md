@@ -86,6 +86,9 @@ In the same quiet runs, a flood's bystanders had a p99 of 1.2 to 2.7 s against t
 They get a stride in place of the beat: a crowded node begins its iterations at least 0.4 ms apart. Small posts at 33,000 events a second took about 147 µs with 0.25 ms, and 96 with 1 ms. With 0.5 ms, 64 posters in a closed loop lost 12% of their throughput.
 A node can't tell posters whom a delay slows down from those whom it does not, and both may use it at once. So small posts take 109 to 118 µs against the release's 124 to 129, and the goal of half is missed.
 
+**Lookups** told nobody that their caller waits, and a series of them was enough to make idle nodes keep step. One after another, they took 4.8 ms against the release's 2.2. A lookup now takes its node off the beat, as a post does.
+On five nodes of a busy machine, in turn, the medians of 1,500 were 4.4, 4.6 and 4.3 ms before, and 2.2, 1.6 and 1.3 after. We did not measure what steady lookups cost a loaded cluster, and expect it to be as for posts.
+
 ## Drainers
 
 A Go program that is otherwise asleep pays a wake-up for each beat in which it has an event. These are its µs and its threads' wake-ups for an event, side by side on a busy machine.
