@@ -108,9 +108,30 @@ func cut(victims chooser) *measure.Fault {
 	}}
 }
 
-var loseZone = cut(func(_ context.Context, c *local.Cluster) ([]*local.Node, error) {
-	return slices.DeleteFunc(c.All(), func(n *local.Node) bool { return n.Zone != c.Nodes[2].Zone }), nil
-})
+// zone chooses the nodes of a zone, from z1 to z3.
+func zone(name string) chooser {
+	return func(_ context.Context, c *local.Cluster) ([]*local.Node, error) {
+		return slices.DeleteFunc(c.All(), func(n *local.Node) bool { return n.Zone != name }), nil
+	}
+}
+
+// loseRegion puts the zones far apart, and cuts one off, if it is named. It notes whether the leader was there.
+func loseRegion(name string) *measure.Fault {
+	const ms = time.Millisecond
+	f := cut(zone(name))
+	f.RoundTrips = map[[2]string]time.Duration{{"z1", "z2"}: 70 * ms, {"z2", "z3"}: 110 * ms, {"z1", "z3"}: 150 * ms}
+	isolate := f.Strike
+	f.Strike = func(ctx context.Context, s *measure.Stage) error {
+		fault.Wait(ctx, time.Second) // calm verdicts take that long here, and must not meet the cut
+		leads, err := leader(context.WithoutCancel(ctx), s.Cluster)
+		if err != nil {
+			return err
+		}
+		s.Note("leader_lost", pick(leads[0].Zone == name, 1.0, 0))
+		return isolate(ctx, s)
+	}
+	return f
+}
 
 var pauseBriefly = &measure.Fault{Victims: follower, Strike: func(ctx context.Context, s *measure.Stage) error {
 	return fault.Pause(ctx, s.Victims[0], time.Second)

@@ -25,8 +25,9 @@ type scenario struct {
 }
 
 const (
-	light = 10_000
-	peak  = 33_000
+	distant = 3000
+	light   = 10_000
+	peak    = 33_000
 )
 
 // group is a name for several scenarios.
@@ -59,7 +60,13 @@ var groups = []group{
 		{name: "pause-leader", rate: peak, fault: freeze(leader)},
 		{name: "cut", rate: peak, fault: cut(follower)},
 		{name: "cut-leader", rate: peak, fault: cut(leader)},
-		{name: "zone", rate: light, zoned: true, length: 50 * time.Second, fault: loseZone},
+		{name: "zone", rate: light, zoned: true, length: 50 * time.Second, fault: cut(zone("z3"))},
+	}},
+	{"regions", []scenario{
+		{name: "regions-calm", rate: distant, zoned: true, fault: loseRegion(""), adjust: afar},
+		{name: "region-1", rate: distant, zoned: true, fault: loseRegion("z1"), adjust: afar},
+		{name: "region-2", rate: distant, zoned: true, fault: loseRegion("z2"), adjust: afar},
+		{name: "region-3", rate: distant, zoned: true, fault: loseRegion("z3"), adjust: afar},
 	}},
 	{"aged", []scenario{
 		{name: "aged-calm", rate: light, aged: true},
@@ -133,6 +140,12 @@ func bystander(s *measure.Scenario) {
 func expireAll(s *measure.Scenario) {
 	s.Cluster.Args, s.Unsettled = append(s.Cluster.Args, "--retain=60s"), true
 	s.Load.Workload.Live, s.Load.Workload.BusyKeys, s.Load.Warmup = 2000, 0, time.Second/2
+}
+
+// afar gives a parcel 6 s, so that its events are further apart than the regions.
+func afar(s *measure.Scenario) {
+	w := &s.Load.Workload
+	w.Live, w.BusyKeys, w.Skew, s.Repair = int(w.Rate/2), 0, 0, 0
 }
 
 // skipRepair ends the run with its window, for a fault after which the cluster does not rest for minutes.

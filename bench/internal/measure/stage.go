@@ -17,6 +17,8 @@ import (
 type Fault struct {
 	// Network puts a proxy in front of every node's peer port. Volume gives the last node a disk of its own.
 	Network, Volume bool
+	// RoundTrips, with Network, are those between the zones of each pair, from the nodes' start on.
+	RoundTrips map[[2]string]time.Duration
 	// SendsEvents says that the fault is itself a load, so that costs are shared out over its events too.
 	SendsEvents bool
 	// Victims chooses the nodes to harm, if any, before the load starts. They get no events and no subscriber.
@@ -74,6 +76,11 @@ func (s *Stage) open(ctx context.Context, scenario Scenario) (err error) {
 		return err
 	}
 	o.Prepare = func(n *local.Node) error {
+		for _, other := range s.nodes() {
+			if trip := f.RoundTrips[[2]string{min(n.Zone, other.Zone), max(n.Zone, other.Zone)}]; trip > 0 {
+				s.Network.Separate(n.Name, other.Name, trip)
+			}
+		}
 		if err := s.equip(n, f.Volume && len(s.nodes()) == o.Nodes-1); err != nil || scenario.Cluster.Prepare == nil {
 			return err
 		}

@@ -30,10 +30,25 @@ func (n *Network) Degrade(node string, link Link) {
 	n.links[node] = link
 }
 
-func (n *Network) link(node string) Link {
+// Separate sets the round trip between two nodes, on top of their links' delays. A new connection waits for one.
+func (n *Network) Separate(a, b string, roundTrip time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.links[node]
+	n.trips[[2]string{a, b}], n.trips[[2]string{b, a}] = roundTrip, roundTrip
+}
+
+func (n *Network) trip(from, to string) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.trips[[2]string{from, to}]
+}
+
+func (n *Network) link(from, to string) Link {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	link := n.links[from]
+	link.Delay += n.trips[[2]string{from, to}] / 2
+	return link
 }
 
 // pump copies one direction. The end of the stream is held back like any byte.
@@ -44,7 +59,7 @@ func (n *Network) pump(dst, src net.Conn, from, to string) {
 	for {
 		size, readErr := src.Read(buf)
 		n.await(from, to)
-		if readErr == nil && n.link(from) != (Link{}) {
+		if readErr == nil && n.link(from, to) != (Link{}) {
 			n.pumpDegraded(dst, src, from, to, buf[:size])
 			return
 		}
@@ -69,7 +84,7 @@ func (n *Network) pumpDegraded(dst, src net.Conn, from, to string, buf []byte) {
 		defer close(queue)
 		for size, err := len(buf), error(nil); err == nil; size, err = src.Read(buf[:cap(buf)]) {
 			n.await(from, to)
-			link := n.link(from)
+			link := n.link(from, to)
 			queue <- packet{bytes.Clone(buf[:size]), time.Now().Add(link.Delay), link}
 		}
 		n.await(from, to)

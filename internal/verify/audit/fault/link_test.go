@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -24,6 +25,18 @@ func TestDegradedLinkDelaysBytesAndKeepsTheirOrder(t *testing.T) {
 		must(t, err)
 		if took := time.Since(began); !bytes.Equal(got, sent) || took < least {
 			t.Errorf("%+v gave %q after %v", link, got, took)
+		}
+	}
+}
+
+func TestSeparatedNodesWaitHalfTheirRoundTripEachWay(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	network, a, b := connect(t)
+	network.Separate("b", "a", roundTrip)
+	for _, ends := range [][2]net.Conn{{a, b}, {b, a}} {
+		began := time.Now()
+		if passed := passes(t, ends[0], ends[1], time.Minute); !passed || time.Since(began) < roundTrip/2 {
+			t.Errorf("a byte passed: %v, after %v", passed, time.Since(began))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 )
 
 // ErrUnsupported means that this machine, or this user, cannot cause the fault.
@@ -25,6 +26,7 @@ type Network struct {
 	apart   map[string]bool // nodes that reach only each other
 	severed [2]string       // nodes that reach all but each other
 	links   map[string]Link // what happens to the bytes that a node sends
+	trips   map[[2]string]time.Duration
 	sockets map[io.Closer]struct{}
 	closed  bool
 	workers sync.WaitGroup
@@ -41,6 +43,7 @@ func NewNetwork(processes func() map[string]int) (*Network, error) {
 		mute:      map[string]bool{},
 		deaf:      map[string]bool{},
 		links:     map[string]Link{},
+		trips:     map[[2]string]time.Duration{},
 		sockets:   map[io.Closer]struct{}{},
 	}
 	n.changed = sync.NewCond(&n.mu)
@@ -112,6 +115,7 @@ func (n *Network) relay(caller net.Conn, to, addr string) {
 	n.track(caller)
 	defer n.release(caller)
 	from := dialler(caller, n.processes())
+	time.Sleep(n.trip(from, to))
 	n.await(from, to)
 	callee, err := net.Dial("tcp", addr)
 	if err != nil {
