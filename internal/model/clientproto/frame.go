@@ -43,7 +43,7 @@ const (
 	// Awaited is empty, and says that the next Events frame is to be answered at once, whatever
 	// the deferral. It is not an item. A client sends it only after it has had a Deciding frame.
 	Awaited
-	// Beat holds two numbers that are 0, and then the microseconds of the node's period and of the wait for its next beat.
+	// Beat holds two numbers that are 0, and then the microseconds of the node's period and of the wait for its next beat, or 0 for both.
 	// A node sends it after its Hello and with its answers, if the client has asked. One of an earlier release may end after any number.
 	Beat
 	// Writer holds a name under which the client answers questions about its notes. It is not an item.

@@ -11,19 +11,26 @@ import (
 type beat struct {
 	began      time.Time
 	period, at atomic.Int64
+	kept       atomic.Bool // there has been one
 }
 
 // SetBeat gives the period, or 0, and the time of one beat.
 func (s *Server) SetBeat(period time.Duration, at time.Time) {
+	if period > 0 {
+		s.beat.kept.Store(true)
+	}
 	s.beat.at.Store(int64(at.Sub(s.beat.began)))
 	s.beat.period.Store(int64(period))
 }
 
-// append appends a Beat frame, if there is a beat.
+// append appends a Beat frame, even if the beat has ended, since the client may still wait for it.
 func (b *beat) append(out []byte) []byte {
+	if !b.kept.Load() {
+		return out
+	}
 	period := time.Duration(b.period.Load())
 	if period == 0 {
-		return out
+		return clientproto.AppendBeat(out, 0, 0)
 	}
 	wait := (time.Duration(b.at.Load()) - time.Since(b.began)) % period
 	return clientproto.AppendBeat(out, period, (wait+period)%period)
