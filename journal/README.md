@@ -212,6 +212,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [a-new-identity](a-new-identity.md) | Why a restore or recovery founds a new cluster, and why nothing passes on a guess afterwards. | current |
 | [backups](backups.md) | How a running cluster is copied, and restored at another size. | current |
 | [a-lost-zone](a-lost-zone.md) | Why a zone's loss swamped the leader. | current |
+| [three-regions](three-regions.md) | What a cluster in three distant regions takes, calm and without one, and why two took each other for near. | history |
 | [removing-nodes-and-forecasting-disks](removing-nodes-and-forecasting-disks.md) | `rove node remove`, reboots, and where a disk levels off. | current |
 | [a-chart-for-kubernetes](a-chart-for-kubernetes.md) | How a pod learns its zone, and whether it will be back. | current |
 | [review-of-the-control-group](review-of-the-control-group.md) | What the control group no longer needed, and three waits with no safe fix. | history |
