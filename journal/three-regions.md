@@ -76,7 +76,7 @@ Hosts then take every commit of 300 ms for a queue and cut their limits, and the
 | `4ac51421` | 5,255, 5,005, 4,919, 4,452 | 2,542, 2,300, 2,299 |
 | `85a45730` with the patch | 3,494, 2,693, 3,584\*, 3,195\*, 2,908, 2,867 | 3,015 to 3,024 |
 
-The first list's last run and the second's first kept no series. With the patch, one run each had a calm p99 of 705, and slowest verdicts of 2,877 and 1,815 without regions 1 and 3.
+The first list's last run and the second's first kept no series. Four of the patched runs ended with three voters in the leader's region. With the patch, one run each had a calm p99 of 705, and slowest verdicts of 2,877 and 1,815 without regions 1 and 3.
 What is left is the takeover itself, in the first 4 s, and it still misses 2.8 s in five runs of six.
 
 The patch is not applied, since the control group was being changed at the time. `TestTwoRegionsThatLoseTheThirdStillCountAsDistant` is expected to fail, and passes with it.
