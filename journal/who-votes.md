@@ -42,7 +42,7 @@ For a group with no voter to spare, the wait only moves the moment at which one 
 
 The price is that a crash and restart, 3 to 10 s after another voter of such a group has lost power or been cut off, now waits for that one. A node that is silent for over 10 s is still of no help to the next failure.
 
-We did not build learners or joint consensus. Every node already follows the state, so a new voter has nothing to catch up on, and the search found no fault in changes of one voter at a time.
+We did not build learners or joint consensus. Every node already follows the state, so a new voter has nothing to catch up on, and the search found no fault in changes of one voter at a time. A lost zone later did, so a silent voter of five is now [replaced jointly](replacing-a-voter.md).
 
 ## The search
 

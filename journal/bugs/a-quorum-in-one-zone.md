@@ -16,7 +16,7 @@ The price is that such a shard's commits wait while the third catches up. The si
 
 **What stays.** A pair still commits if no other zone has a working holder. Successors that are chosen after their grace, while most nodes of two zones are down, can also put three keepers in one zone until they are moved. `rove status` counts such a shard as under-replicated.
 
-**Another bug is open.** One more of the 24 runs lost no shard, but its leader removed a well voter, and was cut off before it had added the successor. That left four voters, two of them in the lost zone, and no leader.
-Adding the successor first would take six voters, which is no small change. `TestTheGroupOutlivesAZoneThatGoesWhileAVoterIsReplaced` is expected to fail.
+**Another bug.** One more of the 24 runs lost no shard, but its leader removed a well voter, and was cut off before it had added the successor. That left four voters, two of them in the lost zone, and no leader.
+A voter is now [replaced by joint consensus](../replacing-a-voter.md).
 
 **Tests.** `TestAZoneMayGoJustAfterAShardsOtherMembersWereCalledDown` is the script, and `TestNoQuorumIsInOneZoneWhileAnotherHasANode` checks the invariant under random failures within the grace. Both failed before. We did not repeat it with real processes.

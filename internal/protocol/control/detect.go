@@ -120,7 +120,7 @@ func (l *leader) tickPeers() {
 // judgePeers gives up on the nodes that are overdue.
 func (l *leader) judgePeers() {
 	// A leader that has gone deaf can still propose, and its successor would commit that.
-	hears := l.hasMajority(l.state.Voters, 2*beat)
+	hears := l.hasMajority(2 * beat)
 	var overdue []int
 	for i := range l.state.Nodes {
 		if p := l.peer(&l.state.Nodes[i]); hears && p.deadline != 0 && l.now >= p.deadline+max(l.extra, min(p.patience, l.strain.allowed)) {

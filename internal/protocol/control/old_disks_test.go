@@ -137,3 +137,53 @@ func TestAVoterThatReturnsWithLostChangesHasItsShardsReset(t *testing.T) {
 		t.Fatalf("shard %d was reset %d times", i, w.newest.Shards[i].Resets)
 	}
 }
+
+// Nodes restart, die and are cut off while a replacement is under way, and one disk goes back. The voter that goes may come to lead.
+func TestRandomFaultsDuringAReplacementHideNoChange(t *testing.T) {
+	t.Parallel()
+	for seed := range short.Or(*replacements/5, *replacements) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := running(t, seed, 6+int(seed%2), 8)
+			voters, restored := w.voters(), w.nodes[w.rand.IntN(len(w.nodes))]
+			old := [][]byte{restored.disk, nil}[w.rand.IntN(2)]
+			w.cutAll(true, voters[1+w.rand.IntN(4)])
+			w.awaitReplacement()
+			kept := false
+			voters[0].PutRules("kept", func(_ uint64, err error) { kept = err == nil })
+			for range 8 {
+				switch m := w.nodes[w.rand.IntN(len(w.nodes))]; w.rand.IntN(6) {
+				case 0:
+					kill(m)
+				case 1:
+					if m == restored {
+						kill(m)
+						m.disk, restored = old, nil
+					}
+					m.start()
+				case 2:
+					w.cutAll(true, m)
+				case 3:
+					kill(voters[0])
+				default:
+					w.cutAll(false, m)
+				}
+				w.run(w.upTo([]time.Duration{ms, 5 * ms, 2 * time.Second}[w.rand.IntN(3)]))
+			}
+			w.heal()
+			w.run(12 * time.Second)
+			if w.settle(); kept && len(w.newest.Rules) != 1 || w.voterCount() != 5 {
+				t.Fatalf("there are %d voters, and %d versions of the rules", w.voterCount(), len(w.newest.Rules))
+			}
+		})
+	}
+}
+
+// awaitReplacement runs until the voters have just changed.
+func (w *world) awaitReplacement() {
+	w.t.Helper()
+	for began := w.now; w.voterCount() == 5; w.run(ms / 10) {
+		if w.now-began > 10*time.Second {
+			w.t.Fatal("no voter is replaced")
+		}
+	}
+}

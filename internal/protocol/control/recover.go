@@ -210,13 +210,7 @@ func (c *Control) endRecovery(r *recovery) {
 // findsMajorities reports whether most voters of each state have answered, and are voting.
 func (r *recovery) findsMajorities(states []*state.State) bool {
 	for _, s := range states {
-		voting := 0
-		for _, v := range s.Voters {
-			if d := r.disks[s.Node(v.Node).Addr]; d.Live && d.logID == v.ID {
-				voting++
-			}
-		}
-		if voting <= len(s.Voters)/2 {
+		if !s.IsQuorum(func(v state.Voter) bool { d := r.disks[s.Node(v.Node).Addr]; return d.Live && d.logID == v.ID }) {
 			return false
 		}
 	}

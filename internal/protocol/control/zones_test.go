@@ -1,14 +1,16 @@
 package control_test
 
 import (
-	"errors"
+	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
+
+var replacements = flag.Uint64("replacements", 60, "how many seeds have faults while a voter is replaced")
 
 // zoned starts a cluster with a node for each letter, in the zone of that name.
 func zoned(t *testing.T, seed uint64, zones string) *world {
@@ -54,27 +56,33 @@ func TestTheGroupOutlivesAnyZone(t *testing.T) {
 	}
 }
 
-// A leader whose zone is being cut off takes a well voter for a silent one, and removes it before it adds a successor.
+// A leader whose zone is being cut off takes well voters for silent ones. Any zone then goes, at any step of their replacement.
 func TestTheGroupOutlivesAZoneThatGoesWhileAVoterIsReplaced(t *testing.T) {
 	t.Parallel()
-	w := zoned(t, 1, "abcabcabc")
-	voters := w.voters()
-	paired := slices.IndexFunc(voters, func(m *machine) bool {
-		return slices.ContainsFunc(voters, func(other *machine) bool { return other != m && other.zone == m.zone })
-	})
-	doomed := w.inZone(rune(voters[paired].zone[0]))
-	w.cutAll(true, slices.DeleteFunc(voters[1:], func(m *machine) bool { return slices.Contains(doomed, m) })[0])
-	for began := w.now; len(w.voters()) == 5 && w.now-began < 10*time.Second; {
-		w.run(ms)
+	for seed := range short.Or(*replacements/5, *replacements) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := zoned(t, seed, []string{"abcabcabc", "abcabab", "abcabcd"}[seed%3])
+			voters, doomed := w.voters(), w.inZone(rune('a'+w.rand.IntN(3)))
+			w.rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+			others := slices.DeleteFunc(voters, func(m *machine) bool { return m == w.leader() || seed%3 == 1 && m.zone == "c" }) // which is the only one there
+			if w.cutAll(true, others[0]); seed%6 == 0 {
+				w.cutAll(true, others[1])
+			}
+			w.awaitReplacement()
+			w.run(w.upTo(20*ms) * time.Duration(seed%4/2))
+			w.heal()
+			w.cutAll(true, doomed...)
+			w.until("a leader in the other zones", time.Minute, func() bool {
+				leads := func(m *machine) bool { return !slices.Contains(doomed, m) && m.Leader() == m.Self() }
+				w.run(time.Second)
+				return slices.ContainsFunc(w.alive(), leads) && !w.newest.Node(doomed[0].Self()).Working()
+			})
+			w.heal()
+			w.run(12 * time.Second)
+			w.settle()
+			w.checkVotersApart()
+		})
 	}
-	w.heal()
-	w.cutAll(true, doomed...)
-	w.run(time.Minute)
-	broken := errors.New("the other zones have no leader")
-	if slices.ContainsFunc(w.alive(), func(m *machine) bool { return !slices.Contains(doomed, m) && m.Leader() == m.Self() }) {
-		broken = nil
-	}
-	known.Bug(t, broken, "no leader")
 }
 
 func (w *world) inZone(zone rune) []*machine {

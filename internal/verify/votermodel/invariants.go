@@ -40,21 +40,26 @@ func (w *World) checkCommit(old, next *state.State) {
 		return
 	}
 	w.steps[old.Index], w.newest = next.Mark, next
-	added := slices.DeleteFunc(slices.Clone(next.Voters), func(v state.Voter) bool { return slices.Contains(old.VoterIDs(), v.ID) })
-	removed := len(old.Voters) + len(added) - len(next.Voters)
-	search.Check(len(added)+removed <= 1, overlapInvariant, "the voters change from %v to %v", old.VoterIDs(), next.VoterIDs())
+	added := slices.DeleteFunc(slices.Clone(next.Voters), func(v state.Voter) bool { return old.VoterOf(v.Node).ID == v.ID })
+	removed, disjoint := len(old.Voters)+len(added)-len(next.Voters), false
+	for side := range w.everyone() {
+		disjoint = disjoint || old.IsQuorum(func(v state.Voter) bool { return side.Has(v.Node) }) && next.IsQuorum(func(v state.Voter) bool { return !side.Has(v.Node) })
+	}
+	search.Check(len(added)+removed <= 1 && !disjoint, overlapInvariant, "the voters change from %v to %v", old.VoterIDs(), next.VoterIDs())
 	search.Check(restartsAlone(next) || !restartsAlone(old), guestsInvariant, "of the voters %v, those that last can't restart alone", next.Voters)
 }
 
 // restartsAlone reports whether the voters that last can go on after a power cut, although one disk may be old.
 func restartsAlone(s *state.State) bool {
-	var disks []consensus.Disk
-	for _, v := range s.Voters {
-		if s.Node(v.Node).Lasts() {
-			disks = append(disks, consensus.Disk{Kept: true})
+	return !slices.ContainsFunc(s.Electorates(), func(voters []state.Voter) bool {
+		var disks []consensus.Disk
+		for _, v := range voters {
+			if s.Node(v.Node).Lasts() {
+				disks = append(disks, consensus.Disk{Kept: true})
+			}
 		}
-	}
-	return consensus.Weigh(len(s.Voters), disks) != consensus.Unknown
+		return consensus.Weigh(len(voters), disks) == consensus.Unknown
+	})
 }
 
 func (w *World) checkLeader(p *process) {

@@ -34,6 +34,8 @@ var shapes = []shape{
 	{"fifth_is_a_guest", 6, "=guest 5 6,=found 1 2 3,=join,=run n=30,nothing"},
 	{"guest_goes_first", 5, "=guest 1,=found,=run,=kill 4 5,=wait n=5,nothing"},
 	{"one_of_three", 3, "=found,=run,=wait n=8,=run 1 2,=expect 1 3,=wait n=8,=run 1 3,=expect 2 3,nothing"},
+	{"replacement", 6, "=found 1 2 3 4 5,=join 6,=run,=wait n=5,nothing,=expect 3 4 5 6"},
+	{"replacement_restarts", 6, "=found 1 2 3 4 5,=join 6,=run,=backup,=wait n=5,=run 1 2 3 6 n=6,=write,=run 1 2 3,=restart-old 2,nothing"},
 	{"two_of_five", 5, "=found,=run,=wait n=600,=run 1 2 3 4,=expect 1 4 5,nothing"},
 }
 
@@ -69,7 +71,9 @@ var mutants = []mutant{
 	{"own_disk_trusted", "old_disk", "consensus/compare.go", "max(empty, min(restarted, 1))", "empty"},
 	{"newest_log_ignored", "old_disk", "consensus/compare.go", "if l.Last().After(best.Last()) ||", "if false &&"},
 	{"later_voters_ignored", "later_voters", "roster/disks.go", "for _, s := range states {", "for _, s := range states[:1] {"},
-	{"two_at_a_time", "departure", "roster/roster.go", "\t\tadd = next.Index\n", "\t\tadd, remove = next.Index, unfit.ID\n"},
+	{"two_at_a_time", "replacement", "roster/roster.go", "voters[slices.Index(voters, unfit)].Goes = true", "voters = without(voters, remove)"},
+	{"removed_before_its_successor", "replacement", "roster/roster.go", "l.Committed.Format >= cluster.SixthFormat", "false"},
+	{"old_voters_have_no_say", "replacement", "state/state.go", "is = is && counted > len(voters)/2", "return counted > len(voters)/2"},
 }
 
 func TestMutants(t *testing.T) {

@@ -48,7 +48,7 @@ func (w *World) makeMachines(count int) {
 // found starts some machines as a new cluster in which all vote, whatever they store.
 func (w *World) found(founders search.Set) {
 	s := &state.State{Mark: consensus.Mark{Term: 1, Index: 1}, LastNode: cluster.NodeID(len(w.processes))}
-	s.Index, s.Shards = roster.FoundingIndex, make([]cluster.Shard, 1)
+	s.Index, s.Shards, s.Format = roster.FoundingIndex, make([]cluster.Shard, 1), cluster.Format
 	var voters []state.Voter
 	for _, p := range w.processes {
 		if founders.Has(p.id) {

@@ -52,6 +52,7 @@ type Group struct {
 	synced  uint64
 	base    Mark // the last applied entry with a payload
 	applied uint64
+	joint   bool // a voter is being replaced
 	// readRound is the last round of Read that a majority confirmed, at readIndex.
 	readRound, readIndex uint64
 }
@@ -65,11 +66,14 @@ func (s *storage) Snapshot() (*pb.Snapshot, error) {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(first - 1), Term: &term}}, err
 }
 
+// Voters has the Raft ids of a group. While one is being replaced, Before has those from before, and a majority of each is needed.
+type Voters struct{ IDs, Before []uint64 }
+
 // Start runs voter id from a log. The voters are those in force at the log's base.
-func Start(id uint64, voters []uint64, l Log, host Host) *Group {
-	g := &Group{id: id, host: host, storage: &storage{raft.NewMemoryStorage()}, base: l.Base, applied: l.Base.Index}
+func Start(id uint64, voters Voters, l Log, host Host) *Group {
+	g := &Group{id: id, host: host, storage: &storage{raft.NewMemoryStorage()}, base: l.Base, applied: l.Base.Index, joint: len(voters.Before) > 0}
 	g.run(func() {
-		start := &pb.SnapshotMetadata{Index: &l.Base.Index, Term: &l.Base.Term, ConfState: &pb.ConfState{Voters: voters}}
+		start := &pb.SnapshotMetadata{Index: &l.Base.Index, Term: &l.Base.Term, ConfState: &pb.ConfState{Voters: voters.IDs, VotersOutgoing: voters.Before}}
 		must(g.storage.ApplySnapshot(&pb.Snapshot{Metadata: start}))
 		must(g.storage.Append(l.Entries))
 		must(g.storage.SetHardState(&pb.HardState{Term: &l.Term, Vote: &l.Vote, Commit: new(max(l.Commit, l.Base.Index))}))
@@ -147,7 +151,7 @@ func (g *Group) apply(m *pb.Message) {
 	for _, e := range m.Entries {
 		payload, change := open(e)
 		if change != nil {
-			g.node.ApplyConfChange(change)
+			g.joint = len(g.node.ApplyConfChange(change).GetVotersOutgoing()) > 0
 		}
 		if len(payload) > 0 {
 			must(g.host.Commit(payload))
@@ -237,9 +241,15 @@ func (g *Group) Next() (next Mark, ok bool) {
 }
 
 // Propose appends a payload. If add or remove is not 0, that voter comes or goes with it.
+// Both together begin a replacement. The next change of voters must remove that one, and ends it.
 func (g *Group) Propose(payload []byte, add, remove uint64) {
 	g.run(func() {
 		switch {
+		case add != 0 && remove != 0:
+			changes := []*pb.ConfChangeSingle{{Type: pb.ConfChangeAddNode.Enum(), NodeId: &add}, {Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &remove}}
+			must(g.node.ProposeConfChange(&pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes, Context: payload}))
+		case remove != 0 && g.joint:
+			must(g.node.ProposeConfChange(&pb.ConfChangeV2{Context: payload}))
 		case add != 0:
 			must(g.node.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &add, Context: payload}))
 		case remove != 0:

@@ -62,11 +62,20 @@ func (l Log) Payloads() (payloads [][]byte) {
 }
 
 // open returns an entry's payload, and its change of voters if it has one.
-func open(e *pb.Entry) ([]byte, *pb.ConfChange) {
-	if e.GetType() == pb.EntryNormal {
-		return e.GetData(), nil
+func open(e *pb.Entry) ([]byte, pb.ConfChangeI) {
+	var change interface {
+		proto.Message
+		pb.ConfChangeI
+		GetContext() []byte
 	}
-	change := &pb.ConfChange{}
+	switch e.GetType() {
+	case pb.EntryNormal:
+		return e.GetData(), nil
+	case pb.EntryConfChangeV2:
+		change = &pb.ConfChangeV2{}
+	default:
+		change = &pb.ConfChange{}
+	}
 	if proto.Unmarshal(e.GetData(), change) != nil {
 		return nil, nil
 	}
@@ -87,13 +96,14 @@ type StoredEntry struct {
 	Term          uint64 `proto:"1"`
 	ChangesVoters bool   `proto:"2"` // Data is Raft's ConfChange, which holds the payload
 	Data          []byte `proto:"3"`
+	Joint         bool   `proto:"4"` // Data is a ConfChangeV2
 }
 
 // Stored returns the log's other form.
 func (l Log) Stored() StoredLog {
 	s := StoredLog{Term: l.Term, Vote: l.Vote, Commit: l.Commit, Base: l.Base}
 	for _, e := range l.Entries {
-		s.Entries = append(s.Entries, StoredEntry{e.GetTerm(), e.GetType() == pb.EntryConfChange, e.GetData()})
+		s.Entries = append(s.Entries, StoredEntry{e.GetTerm(), e.GetType() == pb.EntryConfChange, e.GetData(), e.GetType() == pb.EntryConfChangeV2})
 	}
 	return s
 }
@@ -105,6 +115,8 @@ func (s StoredLog) Log() (Log, error) {
 		kind := pb.EntryNormal
 		if e.ChangesVoters {
 			kind = pb.EntryConfChange
+		} else if e.Joint {
+			kind = pb.EntryConfChangeV2
 		}
 		l.Entries = append(l.Entries, &pb.Entry{Index: new(l.Last().Index + 1), Term: &e.Term, Type: &kind, Data: e.Data})
 	}

@@ -29,24 +29,32 @@ type Answers func(name string) (d consensus.Disk, logID uint64, answered bool)
 func Weigh(states []*state.State, answers Answers) (certainty consensus.Certainty, awaited []string) {
 	certainty = consensus.Sure
 	for _, s := range states {
-		var disks []consensus.Disk
-		var silent []string
-		for _, v := range s.Voters {
-			name := s.Node(v.Node).Name
-			if d, logID, answered := answers(name); answered {
-				d.Live = d.Live && logID == v.ID
-				d.Kept = d.Kept || logID == v.ID || slices.Contains(d.Lineage, v.Incarnation) // a newcomer may not have heard of its appointment
-				disks = append(disks, d)
-			} else {
-				silent = append(silent, name)
-			}
+		best, silent := consensus.Unknown, []string(nil)
+		for _, voters := range s.Electorates() { // a commit is with a majority of each, so either will show it
+			disks, names := answers.of(s, voters)
+			best, silent = max(best, consensus.Weigh(len(voters), disks)), names
 		}
 		if s.Index == FoundingIndex && len(silent) == 0 {
 			continue // no voter knows of a commit, so an empty disk has lost nothing
 		}
-		if certainty = min(certainty, consensus.Weigh(len(s.Voters), disks)); certainty == consensus.Unknown {
+		if certainty = min(certainty, best); certainty == consensus.Unknown {
 			return certainty, silent
 		}
 	}
 	return certainty, nil
+}
+
+// of returns the disks of the voters that have answered, and the names of the others.
+func (answers Answers) of(s *state.State, voters []state.Voter) (disks []consensus.Disk, silent []string) {
+	for _, v := range voters {
+		name := s.Node(v.Node).Name
+		if d, logID, answered := answers(name); answered {
+			d.Live = d.Live && logID == v.ID
+			d.Kept = d.Kept || logID == v.ID || slices.Contains(d.Lineage, v.Incarnation) // a newcomer may not have heard of its appointment
+			disks = append(disks, d)
+		} else {
+			silent = append(silent, name)
+		}
+	}
+	return disks, silent
 }

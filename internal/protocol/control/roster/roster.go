@@ -1,9 +1,10 @@
 // Package roster decides who votes in the control group, and when a restarted voter may do so again. It keeps no state.
 //
-// The voters change one at a time, under two rules:
+// The voters change one at a time, under three rules:
 //
 //   - The voters that last can restart the group by themselves, so the loss of short-lived nodes stops nothing.
 //   - A voter that is away gives its vote to a successor. Without one, the group shrinks only once it is given up.
+//   - Such a voter may be well. So from format 6 on, whoever is a majority before its replacement and after it is one all the way.
 package roster
 
 import (
@@ -72,10 +73,13 @@ func (l Leader) recordSyncs(next *state.State) (awaited bool) {
 	return awaited
 }
 
-// Update adds or removes at most one voter in a draft, and returns its Raft id.
+// Update adds or removes at most one voter in a draft, and returns its Raft id. With both, it begins a replacement.
 func (l Leader) Update(next *state.State) (add, remove uint64) {
 	if l.recordSyncs(next) {
 		return 0, 0
+	}
+	if going := next.Going(); going.ID != 0 {
+		return 0, l.endReplacement(next, going)
 	}
 	unfit, spare, allWell := l.review(next)
 	voters, wanted := slices.Clone(next.Voters), next.VotersWanted()
@@ -111,8 +115,26 @@ func (l Leader) Update(next *state.State) (add, remove uint64) {
 	if len(answering) <= len(voters)/2 || remove == l.ID {
 		return 0, 0
 	}
+	if remove != 0 && remove == unfit.ID && candidate != nil && len(next.Voters) == wanted && l.Committed.Format >= cluster.SixthFormat {
+		add, voters = next.Index, next.Voters
+		voters[slices.Index(voters, unfit)].Goes = true
+		voters = append(voters, state.Voter{ID: add, Node: candidate.ID, Incarnation: candidate.Incarnation, Comes: true})
+	}
 	next.SetVoters(voters)
 	return add, remove
+}
+
+// endReplacement removes the voter that goes, unless that has come to lead.
+func (l Leader) endReplacement(next *state.State, going state.Voter) (remove uint64) {
+	if going.ID == l.ID {
+		return 0
+	}
+	voters := without(next.Voters, going.ID)
+	for i := range voters {
+		voters[i].Comes = false
+	}
+	next.SetVoters(voters)
+	return going.ID
 }
 
 func without(voters []state.Voter, id uint64) []state.Voter {

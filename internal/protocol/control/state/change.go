@@ -202,7 +202,7 @@ func (s *State) applyDrops(d *Delta) (valid bool) {
 }
 
 func (s *State) votersAreValid() bool {
-	return len(s.Voters) > 0 && !slices.ContainsFunc(s.Voters, func(v Voter) bool { return v.ID == 0 || s.Node(v.Node) == nil })
+	return s.IsQuorum(func(Voter) bool { return true }) && !slices.ContainsFunc(s.Voters, func(v Voter) bool { return v.ID == 0 || s.Node(v.Node) == nil })
 }
 
 func (s *State) filter(id uint64) dropfilter.Whole {

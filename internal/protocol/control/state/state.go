@@ -20,6 +20,9 @@ type Voter struct {
 	// Incarnation is the process that was appointed. Any other must compare disks before it votes.
 	// Once a process has the log on its disk, this is the complement of its incarnation.
 	Incarnation uint64 `proto:"3"`
+	// While a voter is being replaced, it Goes and its successor Comes: see Electorates.
+	Goes  bool `proto:"4"`
+	Comes bool `proto:"5"`
 }
 
 // Synced returns the voter as it is recorded once the node's process has the log on its disk.
@@ -84,12 +87,50 @@ func (s *State) VoterOf(node cluster.NodeID) Voter {
 }
 
 // VoterIDs lists the group's Raft ids.
-func (s *State) VoterIDs() []uint64 {
-	ids := make([]uint64, len(s.Voters))
-	for i, v := range s.Voters {
-		ids[i] = v.ID
+func (s *State) VoterIDs() (ids consensus.Voters) {
+	for i, voters := range s.Electorates() {
+		list := []*[]uint64{&ids.IDs, &ids.Before}[i]
+		for _, v := range voters {
+			*list = append(*list, v.ID)
+		}
 	}
 	return ids
+}
+
+// Going returns the voter that is being replaced. Its ID is 0 if there is none.
+func (s *State) Going() Voter {
+	for _, v := range s.Voters {
+		if v.Goes {
+			return v
+		}
+	}
+	return Voter{}
+}
+
+// Electorates returns the voters. While one is being replaced, it returns those after that and those before (Raft's joint consensus).
+func (s *State) Electorates() [][]Voter {
+	if s.Going().ID == 0 {
+		return [][]Voter{s.Voters}
+	}
+	return [][]Voter{
+		slices.DeleteFunc(slices.Clone(s.Voters), func(v Voter) bool { return v.Goes }),
+		slices.DeleteFunc(slices.Clone(s.Voters), func(v Voter) bool { return v.Comes }),
+	}
+}
+
+// IsQuorum reports whether the voters that count are a majority of each electorate.
+func (s *State) IsQuorum(counts func(Voter) bool) bool {
+	is := true
+	for _, voters := range s.Electorates() {
+		counted := 0
+		for _, v := range voters {
+			if counts(v) {
+				counted++
+			}
+		}
+		is = is && counted > len(voters)/2
+	}
+	return is
 }
 
 // Newcomer reports whether the voter was appointed in the node's present process, and has not synced the log yet.
@@ -105,6 +146,8 @@ func (s *State) CountVotersBehind() {
 	s.VotersBehind = max(0, MinVoters-len(s.Voters))
 	for _, v := range s.Voters {
 		switch n := s.Node(v.Node); {
+		case v.Goes:
+			s.VotersBehind++
 		case n.Working() && v == v.Synced(n):
 		case n.Working() && v.Newcomer(n) && spare:
 			spare = false
