@@ -61,4 +61,6 @@ One difference is open. A try that a node logs and then refuses counts in the ba
 With one node alone for 12 s under posts, eight runs had 58 to 105 such keys of 600. Most were timely answers that only the backtest passed, and 1 to 41 were `overdue` only there. Logging refusals would not settle it, since a refused event may still be committed.
 
 **Tests.** `TestABacktestEqualsTheClusterAcrossRandomOutages` (internal/verify/e2e) runs random posts, two outages and a pause on real nodes. The cluster itself shows which keys are at an edge, by the same rules with windows that are a little off. Before the fix, and with no pause, three seeds gave 434, 461 and 76 differences.
+With the pause, 3 of 13 later runs failed by 2 to 4 verdicts. Their archives were not kept, but each had a post that seems to have waited through the pause. So the edge now spans a post's whole try, and keys whose tries the cluster may have forgotten are left out. Eight runs then passed, and both earlier builds still failed.
+Four clusters with the race detector on four cores collapsed, and three of them differed by 8 to 300 verdicts. The keys that were looked at mostly had tries that were logged and then not committed for many seconds.
 `TestABacktestCountsTheTimeInWhichTheClusterRan` (internal/tools/archive) has clocks that go back, stand still and leap.

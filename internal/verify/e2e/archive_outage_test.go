@@ -119,10 +119,13 @@ type timedPost struct {
 	line                  string
 	emitted, delay, pause time.Duration
 	statesAge             bool
-	answered              time.Time
+	// Its last try lasted from tried to answered. Nodes have refused others from firstRefused on, and one took slowest for that.
+	tried, answered, firstRefused time.Time
+	slowest                       time.Duration
 }
 
 func (p *timedPost) try(ctx context.Context, url string, began time.Time) (acked bool) {
+	p.tried = time.Now()
 	call, _ := http.NewRequestWithContext(ctx, http.MethodPost, url+"/v1/events", strings.NewReader(p.line)) // the URL is valid
 	if p.statesAge {
 		call.Header.Set(schema.AgeHeader, fmt.Sprintf("%.3f", (time.Since(began)-p.emitted).Seconds()))
@@ -132,7 +135,9 @@ func (p *timedPost) try(ctx context.Context, url string, began time.Time) (acked
 		return false
 	}
 	defer answer.Body.Close()
-	p.answered = time.Now()
+	if p.answered = time.Now(); answer.StatusCode != http.StatusOK {
+		p.firstRefused, p.slowest = cmp.Or(p.firstRefused, p.answered), max(p.slowest, p.answered.Sub(p.tried))
+	}
 	_, err = io.Copy(io.Discard, answer.Body)
 	return err == nil && answer.StatusCode == http.StatusOK
 }
@@ -236,6 +241,10 @@ func TestABacktestEqualsTheClusterAcrossRandomOutages(t *testing.T) {
 
 	again, compared := verdictsOf("check", dir), map[string]int{}
 	for key, posts := range exchanges {
+		// The cluster may have forgotten such tries: see TestABacktestLeavesOutATryThatTheClusterNeverTook.
+		if posts[0].slowest > firesEdge || slices.ContainsFunc(posts, func(p timedPost) bool { return p.slowest > 0 && p.answered.Sub(p.firstRefused) > limits.RefusedLease }) {
+			continue
+		}
 		statesAge := slices.ContainsFunc(posts[1:], func(p timedPost) bool { return p.statesAge })
 		followsRestart := slices.ContainsFunc(posts[1:], func(p timedPost) bool {
 			return slices.ContainsFunc(restarts, func(at time.Time) bool { return p.answered.Sub(at).Abs() < limits.RefusedLease+2*firesEdge })
@@ -249,7 +258,9 @@ func TestABacktestEqualsTheClusterAcrossRandomOutages(t *testing.T) {
 				continue
 			}
 			// Deadlines that were held back fire all at once.
-			if live[i] == "inconclusive overdue" && slices.ContainsFunc(posts[1:], func(p timedPost) bool { return p.statesAge && p.answered.Sub(givenAt[i]).Abs() < firesEdge }) {
+			if live[i] == "inconclusive overdue" && slices.ContainsFunc(posts[1:], func(p timedPost) bool {
+				return p.statesAge && p.tried.Sub(givenAt[i]) < firesEdge && givenAt[i].Sub(p.answered) < firesEdge
+			}) {
 				continue
 			}
 			// An event that is past its wait counts until the deadline fires. After a restart, shards fire those at different times.
