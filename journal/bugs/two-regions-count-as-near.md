@@ -4,8 +4,8 @@ A developer found it on real processes in [three regions](../three-regions.md#tw
 
 **How it showed.** Some seconds after the middle region was lost, the cluster carried up to a quarter less, and verdicts took up to 5 s. None was wrong.
 
-**Cause.** The round trip that hosts and the beat go by is the leader's to a majority of the voters. With two regions left, that majority can be in the leader's own.
+**Cause.** The round trip that hosts and the beat go by was the leader's to a majority of the voters. With two regions left, that majority can be in the leader's own.
 
-**It is open.** [A patch](../three-regions.patch) also measures the distance to the nearest other zone's holders.
+**Fix.** The leader also measures the distance to the nearest other zone's holders.
 
-**Test.** `TestTwoRegionsThatLoseTheThirdStillCountAsDistant` is expected to fail.
+**Test.** `TestTwoRegionsThatLoseTheThirdStillCountAsDistant`.

@@ -1,19 +1,15 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // The beat and the hosts' limits go by the round trip. Every commit crosses to another region, wherever the voters are.
 func TestTwoRegionsThatLoseTheThirdStillCountAsDistant(t *testing.T) {
 	t.Parallel()
 	const nearest = 70 * ms
-	var broken error
 	for lost := range 3 {
 		s := stageOn(t, New(Options{Seed: *firstSeed, Nodes: 9, Zones: 3, Shards: 9, Timeouts: Timeouts}))
 		(&trial{Trial: Trial{Apart: nearest}, world: s.World}).moveZonesApart()
@@ -27,9 +23,7 @@ func TestTwoRegionsThatLoseTheThirdStillCountAsDistant(t *testing.T) {
 		}
 		s.Net.Cut = func(from, to *Node) bool { return (from.Zone == zone) != (to.Zone == zone) }
 		if s.RunUntil(20*time.Second, misled) {
-			broken = fmt.Errorf("without %s, the others count as near", zone)
-			t.Log(broken)
+			t.Errorf("without %s, the others count as near", zone)
 		}
 	}
-	known.Bug(t, broken, "count as near")
 }
