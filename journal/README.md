@@ -338,6 +338,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [figures-of-the-fourth-release](figures-of-the-fourth-release.md) | The single runs behind the present figures, and those that they replaced. | history |
 | [last-figures-of-the-fourth-release](last-figures-of-the-fourth-release.md) | Last figures of the fourth release. | history |
 | [figures-after-the-rings](figures-after-the-rings.md) | Five nodes beside `5a0151f3`, before the work on cost. | history |
+| [figures-of-format-6](figures-of-format-6.md) | The single runs behind the manual's present figures, and the next bottlenecks. | history |
 | [where-the-time-goes](where-the-time-goes.md) | The target at full size: where its time goes, beside the hardware's limit. | current |
 | [forwarding-on-real-machines](forwarding-on-real-machines.md) | What frames cost a holder on hundreds of machines, and what ended the collapse. | current |
 | [new-seeds](new-seeds.md) | Runs on new seeds. | history |

@@ -1,0 +1,142 @@
+# Figures of format 6
+
+These are the single runs behind [the manual's figures](../docs/operating/performance.md), beside the release `5a0151f3` ("old"), with the next bottleneck of each miss.
+Each sitting had a fresh machine with 32 AMD EPYC virtual cores and one disk. Builds took turns, the old one first, and cells list the runs in order.
+Clusters often ran side by side on cores of their own (`taskset`, each with its own `ROVE_SPOOL`). Busy neighbours raise the CPU for an event, so compare only within a row.
+Kestrel had the seeds 601 to 603, which nothing was tuned to. "µs" is the nodes' CPU for an event.
+
+## Do the gains hold?
+
+The new build is `4ac51421`. Five clusters ran at once, on three to eight cores each. Scenarios are those of `bench/onemachine --short --duration 6s`.
+
+| load | figure | old | new |
+|---|---|---|---|
+| `http-full` | thousand events/s | 192, 187, 199 | 253, 259, 268 |
+| | µs | 34, 35, 33 | 25, 24, 23 |
+| the same, `--shape deciding` | thousand events/s | 122, 115, 120 | 170, 170, 174 |
+| | µs | 54, 57, 55 | 38, 37, 36 |
+| `http-100k --shape onward` | µs | 53, 51, 52 | 44, 44, 44 |
+| | p99, ms | 172, 83, 115 | 40, 38, 52 |
+| `http-33k`, whose small posts wait | µs | 128, 131, 129 | 119, 121, 121 |
+| | events a CPU-second | 5,800; 5,642; 5,738 | 6,159; 6,011; 5,947 |
+| | p99, ms | 87, 13, 13 | 10, 11, 13 |
+| `shared-key`, with 50 writers | µs | 86, 87, 83 | 54, 54, 56 |
+| | the hot key's p99, ms | 33, 36, 27 | 61, 58, 63 |
+| the same, `--via http` | µs | 126, 127, 125 | 120, 119, 116 |
+| `bench/soak --live 10 --rate 3000 endless` | µs | 379, 437, 392 | 406, 392, 394 |
+| the same at 40,000/s | µs | 109, 110, 110 | 95, 94, 93 |
+| | p99, ms | 412, 289, 1,533 | 361, 323, 2,472 |
+| `bench/soak --live 200000 --post 25 fill full` | thousand events/s | 74, 67, 73 | 149, 152, 146 |
+| the same with `--post 1` | | 13, 22, 23 | 30, 26, 22 |
+| forks of up to 30 | thousand events/s | 228, 240, 262 | 323, 337, 302 |
+| | µs | 21, 24, 23 | 14, 16, 16 |
+| forks of up to 500 | thousand events/s | 290, 259, 271 | 308, 301, 325 |
+| | µs | 18, 18, 18 | 15, 14, 14 |
+| `rove emit` of 600,000 events under 3,000 rules | seconds | 6.2, 6.1, 5.4 | 5.1, 4.4, 4.6 |
+| | µs | 36, 36, 32 | 25, 20, 23 |
+| `BenchmarkKafka`, by tokens | thousand records/s | 110, 114, 135 | 122, 119, 130 |
+| | the same for a CPU-second | 83, 87, 101 | 92, 87, 92 |
+| by the log, with a busy key | thousand records/s | 36, 37, 41 | 44, 47, 39 |
+| | the same for a CPU-second | 59, 61, 68 | 65, 77, 63 |
+| `BenchmarkSpans` | thousand spans/s | 20.8, 20.6, 22.4 | **16.9, 17.5, 17.0** |
+| | the same for a CPU-second | 17.1, 17.8, 22.2 | 18.2, 18.9, 18.6 |
+| lookups, one after another | ms each | 2.4, 2.2, 2.0 | **4.8, 4.7, 5.2** |
+| 32,000 lookups, 32 at once | seconds | 7.2, 6.8, 6.6 | **9.5, 9.7, 9.6** |
+
+- **Forks** came from a script. A key's first event is followed by one from each of many sources, which five `rove emit` send to five nodes, and its last event follows them all. Widths have a Pareto distribution. Only the number of verdicts of each outcome was checked. An earlier sitting, on smaller inputs, had forks of 500 at 18.5 and 16.2 µs before, and at 20.8, 15.5 and 15.5 now.
+- **The 3,000 rules** and the lookups are `bench/interfaces -entities 300` of `5a0151f3`, with `-binary`. It compares all verdicts with those of `rove check`.
+- **The connectors** are `go test ./internal/tools/connect -run - -bench NAME -benchtime 200000x`.
+
+### Two losses, and their fixes
+
+Spans and lookups lost speed at no more CPU, so they were waiting. Both have a caller who waits for each answer, and neither told the node so, which kept to [the beat](beat.md#senders-that-wait). These runs had 16 cores.
+
+| | `141e903e` | with both fixes |
+|---|---|---|
+| thousand spans/s | 17.1, 16.8, 16.9 | 22.2, 21.8, 20.5 |
+| a lookup, ms | 4.7, 4.9, 4.9 | 1.7, 1.6, 1.8 |
+| 32,000 lookups, s | 8.7, 8.7, 8.8 | 6.3, 5.4, 6.7 |
+| the nodes' CPU for those, s | 18.5, 19.1, 19.4 | 21.9, 20.1, 26.2 |
+
+### Libraries
+
+`go run ./bench/quiet -tree CHECKOUT -for 6s` ran all four on four cores, beside four busy clusters. These are µs of the program's own CPU for an event.
+
+| library | events/s | old | `4ac51421` | times less, by medians |
+|---|---|---|---|---|
+| Go | 25 | 273, 303, 276 | 108, 163, 140 | 2.0 |
+| | 100 | 216, 183, 160 | 32, 37, 47 | 4.9 |
+| | 500 | 299, 334, 294 | 57, 43, 41 | 7.0 |
+| Python | 25 | 925, 875, 890 | 335, 441, 410 | 2.2 |
+| | 100 | 791, 716, 662 | 318, 273, 345 | 2.3 |
+| | 500 | 368, 390, 315 | 187, 153, 153 | 2.4 |
+| Node.js | 25 | 449, 358, 405 | 145, 210, 218 | 1.9 |
+| | 100 | 289, 291, 204 | 140, -37, 138 | 2.1 |
+| | 500 | 167, 189, 142 | 110, 107, 87 | 1.6 |
+| Java | 25 | 2,996; 1,607; 2,582 | 29, 80, 137 | |
+| | 100 | 759; 1,598; 589 | 2,401; 1,445; 1,799 | |
+| | 500 | 197, 262, 168 | 28, -50, 11 | |
+| Java alone, with `-rates 500,100,25` | 25 | 905; 954; 2,580 | 94; 75; 2,795 | 10 |
+| | 100 | 507; 1,853; 482 | 59, -103, 130 | 9 |
+| | 500 | 245, 228, 208 | -44, 55, 51 | 4.5 |
+
+A figure is a difference of two runs, so noise can make it negative. Java's rise at 100/s looked like a loss, but went when the rates ran in another order. It is probably one compilation of about a second.
+
+## Ten million sleeping monitors
+
+`bench/soak --live 10000000` had 16 cores for five nodes and the load. After `fill`, it ran `--duration 3m full` on the same disks, beside the peers below.
+We kept only the end of the output, which is the third minute. Its rates are derived from its cores and µs, and we did not see the first two minutes' counts of bad verdicts.
+
+| the third minute | old | `4ac51421` |
+|---|---|---|
+| µs | 129, 112, 125 | 55, 53, 53 |
+| thousand events/s | 102, 119, 102 | 211, 219, 219 |
+| largest node, MiB | 231, 223, 217 | 254, 249, 250 |
+| bytes read for an event | 8,395; 8,435; 8,265 | 3,780; 3,772; 3,784 |
+
+Another sitting ran `--lead 12s --duration 4s fill idle calm due`. Its new build is `141e903e` with the two fixes above.
+
+| | old | new |
+|---|---|---|
+| `fill`, thousand events/s | 302, 300, 288 | 487, 485, 406 |
+| `fill`, µs | 43, 44, 46 | 24, 24, 28 |
+| cores busy just after it | 8.9, 7.9, 7.2 | 0.08, 0.08, 0.12 |
+| the latest of a million deadlines, s | 4.9, 5.1, 6.1 | 4.1, 3.7, 4.1 |
+| other keys' p99, ms | 77, 59, 65 | 195, 56, 58 |
+
+**Deadlines miss 3 s, and other keys missed 100 ms once.** The nodes kept 10 of 16 cores busy, and took about 50 µs for a deadline. As [before](a-successor-that-waits.md#results), the window of 512 binds, and next come a deadline's four rows on three disks.
+
+## Peers and baseline
+
+The method is [the earlier one](last-figures-of-the-fourth-release.md#second-sitting-other-systems). Each system had 16 cores in turn, while the sleeping monitors kept the other 16 and the disk busy. Flink, JetStream and `baseline` (`4ca292d0`) ran in both builds' turns.
+Rove's CPU includes the senders' and the subscriber's. At full speed it had `--one-rule --processes 40 --window 8192`.
+
+| thousands | events a CPU-second at 33,000/s | events/s at full speed | events a CPU-second there |
+|---|---|---|---|
+| `4ac51421`, library | 11.6, 12.2, 12.8 | 148, 161, 175 | 27.8, 32.1, 35.0 |
+| with the default window | | 333, 370, 357 | 27.0, 29.3, 28.3 |
+| HTTP | | 364, 363, 381 | 34.2, 34.5, 34.7 |
+| old, library | 5.9, 6.6, 6.4 | 124, 115, 111 | 14.2, 19.0, 20.7 |
+| with the default window | | 264, 299, 284 | 20.4, 22.6, 22.1 |
+| HTTP | | 241, 276, 257 | 20.7, 23.0, 22.5 |
+| `baseline`, library | | 154, 158, 168, 164, 155, 153 | 15.5, 15.6, 16.3, 16.3, 15.5, 15.7 |
+| HTTP | | 183, 175, 195, 196, 179, 183 | 30.8, 30.0, 32.8, 34.2, 30.1, 32.3 |
+| Flink | 15.5, 16.4, 15.3, 17.7, 14.8, 18.7 | 1,710; 1,536; 1,660; 1,793; 1,542; 1,757 | 198, 187, 202, 211, 191, 214 |
+| JetStream | 4.0, 3.8, 4.1, 3.8, 3.9, 3.9 | 299, 265, 358, 258, 287, 290 | 23.8, 22.2, 28.6, 21.5, 23.1, 24.0 |
+| both, by medians | 3.1 | | 21.0 |
+
+At 33,000/s the p99 was 62 ms in all three runs, and 22 to 25 before. Flink's was 1,030 to 1,048 to commit and 2.8 to 4.7 to compute, and JetStream's 1.9 to 3.8 to acknowledge. After a kill, Flink's slowest verdict took 2.4 to 3.7 s.
+
+**Rove does 3.9 times as much as both at 33,000/s, and 1.5 or 1.6 times at full speed. The aims of 5 and 2.5 are missed.** The first needs 64 µs in all, where the nodes take 53 and the load's process, with 1,000 libraries, 38.
+The second needs 19 µs, where the nodes alone take 20 to 26, in [a flat profile](a-flat-profile.md). By HTTP, an event at full speed is barely cheaper than in `baseline`, which promised far less.
+
+## A zone of nine nodes
+
+`bench/onemachine --short --duration 15s zone` sends 10,000 events/s by library. It ran beside a fill of ten million monitors on the same disk, in two sittings.
+
+| ms | old | new |
+|---|---|---|
+| p99 after the loss | 29, 35, 20; 23, 20, 25 | 157, 165, 152; 101, 83, 75 |
+| slowest | 380, 95, 50; 839, 67, 56 | 612, **1,280**, 593; 450, 272, 689 |
+
+**This is worse than the release, and one run of six missed the aim of 1 s.** Waits of 200 to 500 ms recur for about seven seconds, where the old build's mostly end at once. We did not trace them.
