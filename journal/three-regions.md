@@ -18,7 +18,7 @@ After 6 s a region is cut off for 14 s. It gets no events, so the figures leave 
 The nodes, the proxies and the load shared three virtual AMD EPYC cores. The machine's load average was 37 to 129 on 32 cores, and up to 11% of their time was stolen.
 Other programs took at most 0.1 core of those three, and the load's own lateness had a p99 of 2 to 9 ms.
 
-No run had a wrong, missing, doubled or inconclusive verdict, or an unacknowledged event. The 50 runs whose reports were kept had 510,750 verdicts.
+No run had a wrong, missing, doubled or inconclusive verdict, or an unacknowledged event. Fifty of the runs had 510,750 verdicts.
 
 ## Real processes
 
@@ -70,16 +70,17 @@ We first suspected the repair, but no bytes were being copied. The metrics showe
 Hosts then take every commit of 300 ms for a queue and cut their limits, and the beat comes on. The simulator's scenario had ended 6 s after the cut, which is too soon.
 
 The leader now also measures the distance to the nearest other zone's holders, which every commit must cover. Elections keep the voters' distance.
-At first it did so at any distance, and that is the build in the table. One of the four cases of `TestACutThatSpreadsOverAZoneDelaysNoVerdictByASecond` then ended with only 22 of the zone's 40 nodes called down, which we did not trace.
+At first it did so at any distance, and that is the second build in the table. One of the four cases of `TestACutThatSpreadsOverAZoneDelaysNoVerdictByASecond` then ended with only 22 of the zone's 40 nodes called down, which we did not trace.
 The distance now counts only from 10 ms on, so a cluster in one region sends the same bytes as before.
 
 | region 2 lost | slowest, ms | events/s in the last 5 s |
 |---|---|---|
 | `4ac51421` | 5,255, 5,005, 4,919, 4,452 | 2,542, 2,300, 2,299 |
 | `85a45730` with the fix | 3,494, 2,693, 3,584\*, 3,195\*, 2,908, 2,867 | 3,015 to 3,024 |
+| `d05c9de5`, with both fixes | 2,728\*, 2,959, 2,601 | 3,012 to 3,014 in the whole run |
 
-The first list's last run and the second's first kept no series. Four of the runs with the fix ended with three voters in the leader's region. With the fix, one run each had a calm p99 of 705, and slowest verdicts of 2,877 and 1,815 without regions 1 and 3.
-What is left is the takeover itself, in the first 4 s, and it still misses 2.8 s in five runs of six.
+The first row's last run and the second's first kept no series. Four of the runs with the fix ended with three voters in the leader's region. With the fix, one run each had a calm p99 of 705, and slowest verdicts of 2,877 and 1,815 without regions 1 and 3.
+What is left is the takeover itself, in the first 4 s, and it still misses 2.8 s in six runs of nine.
 
 `TestTwoRegionsThatLoseTheThirdStillCountAsDistant` failed before, for two of the three regions.
 
