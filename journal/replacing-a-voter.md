@@ -18,7 +18,7 @@ All but the first and the last were weighed on paper.
 
 The state lists six voters meanwhile, of which one `Goes` and one `Comes`. Raft's library has the rest. The replacement ends once the successor has the log on its disk, or has failed.
 
-- **A restarted voter** needs enough disks of either five, since a commit is with a majority of both. To ask for both would wait for a voter that is dead.
+- **A restarted voter** needs enough disks of either five, since a commit is with a majority of both. To ask for both would wait for a voter that is dead. But the new five alone [can hide an election](bugs/former-voters-elect-a-leader.md).
 - **The voter that goes may come to lead,** if it is well. It then hands the lead over.
 - **Other changes are as they were.** A group of three adds first. So does a planned move, which can put three of six voters in one zone for a moment. Format 5 removes first, since its release can't read the new entries.
 

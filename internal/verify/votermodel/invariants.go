@@ -77,6 +77,7 @@ func (w *World) expectProgress(among search.Set) {
 		if w.run(among, 4*search.MaxSteps); lastWrite(w.newest) == w.wanted {
 			return
 		}
+		spread(w.running(among)) // a step would wait for silence, and a voter that lacks the state may reject entries without end
 	}
 	search.Check(false, progressInvariant, "the nodes in %b commit nothing, and the voters are %v", among>>1, w.newest.Voters)
 }

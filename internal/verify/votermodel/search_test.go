@@ -36,6 +36,10 @@ var shapes = []shape{
 	{"one_of_three", 3, "=found,=run,=wait n=8,=run 1 2,=expect 1 3,=wait n=8,=run 1 3,=expect 2 3,nothing"},
 	{"replacement", 6, "=found 1 2 3 4 5,=join 6,=run,=wait n=5,nothing,=expect 3 4 5 6"},
 	{"replacement_restarts", 6, "=found 1 2 3 4 5,=join 6,=run,=backup,=wait n=5,=run 1 2 3 6 n=6,=write,=run 1 2 3,=restart-old 2,nothing"},
+	// Voters that have not heard of a change's commit elect one of them, and another of them then forgets its vote.
+	{"former_voters_of_a_replacement", 6, "=found 1 2 3 4 5,=join 6,=run,=backup,=wait n=5,nothing,=run 3 4 5,=restart-old 4,=write,=run 1 2 4 6"},
+	{"former_five", 5, "=found,=run,=backup,=leave 5,nothing,=run 3 4 5,=restart-empty 4,=write,=run 1 2 4"},
+	{"former_three", 5, "=found 1 2 3,=run,=backup,=join 4 5,nothing,=run 2 3,=restart-old 3,=write,=run 1 3 4 5"},
 	{"two_of_five", 5, "=found,=run,=wait n=600,=run 1 2 3 4,=expect 1 4 5,nothing"},
 }
 
@@ -71,6 +75,8 @@ var mutants = []mutant{
 	{"own_disk_trusted", "old_disk", "consensus/compare.go", "max(empty, min(restarted, 1))", "empty"},
 	{"newest_log_ignored", "old_disk", "consensus/compare.go", "if l.Last().After(best.Last()) ||", "if false &&"},
 	{"later_voters_ignored", "later_voters", "roster/disks.go", "for _, s := range states {", "for _, s := range states[:1] {"},
+	{"former_majority_ignored", "former_five", "consensus/compare.go", "2*(silent+restarted) >= voters", "silent+restarted >= majority"},
+	{"new_voters_suffice", "former_voters_of_a_replacement", "roster/disks.go", "min(best, consensus.Likely)", "best"},
 	{"two_at_a_time", "replacement", "roster/roster.go", "voters[slices.Index(voters, unfit)].Goes = true", "voters = without(voters, remove)"},
 	{"removed_before_its_successor", "replacement", "roster/roster.go", "l.Committed.Format >= cluster.SixthFormat", "false"},
 	{"old_voters_have_no_say", "replacement", "state/state.go", "is = is && counted > len(voters)/2", "return counted > len(voters)/2"},

@@ -23,7 +23,8 @@ type Certainty uint8
 const (
 	// Unknown: one old or empty disk, with the silent voters, could hide a committed entry.
 	Unknown Certainty = iota
-	// Likely: it would take several old disks, and a silent voter might show that.
+	// Likely: it would take several old disks, and a silent voter might show that. Or one could hide only
+	// an election by the former voters, among those that missed the commit of a change. A new era outranks that.
 	Likely
 	// Sure: no voter that has yet to answer can have more.
 	Sure
@@ -44,7 +45,7 @@ func Weigh(voters int, disks []Disk) Certainty {
 	switch majority := voters/2 + 1; {
 	case silent+max(empty, min(restarted, 1)) >= majority:
 		return Unknown
-	case silent > 0 && silent+restarted >= majority:
+	case silent > 0 && 2*(silent+restarted) >= voters: // half of an even group can be a majority of the voters before it, with the one that has gone
 		return Likely
 	}
 	return Sure

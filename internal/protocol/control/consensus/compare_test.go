@@ -40,6 +40,7 @@ func TestCompare(t *testing.T) {
 		{"two of five are empty", 5, []Disk{empty, empty, follower, follower, leader}, Sure, 3},
 		{"one of three is away", 3, []Disk{short, newest}, Unknown, 4},
 		{"one of three is away, and one runs", 3, []Disk{short, follower}, Unknown, 4},
+		{"one of four is away", 4, []Disk{empty, follower, leader}, Likely, 3},
 		{"both of two", 2, []Disk{empty, newest}, Sure, 4},
 		{"the leader has not answered", 5, []Disk{short, follower, follower, follower}, Sure, 4},
 		{"one is away and one empty", 3, []Disk{empty, leader}, Unknown, 3},

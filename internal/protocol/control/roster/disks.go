@@ -32,7 +32,7 @@ func Weigh(states []*state.State, answers Answers) (certainty consensus.Certaint
 		best, silent := consensus.Unknown, []string(nil)
 		for _, voters := range s.Electorates() { // a commit is with a majority of each, so either will show it
 			disks, names := answers.of(s, voters)
-			best, silent = max(best, consensus.Weigh(len(voters), disks)), names
+			best, silent = max(min(best, consensus.Likely), consensus.Weigh(len(voters), disks)), names // only the former, which come last, show every election
 		}
 		if s.Index == FoundingIndex && len(silent) == 0 {
 			continue // no voter knows of a commit, so an empty disk has lost nothing
