@@ -87,7 +87,10 @@ They get a stride in place of the beat: a crowded node begins its iterations at 
 A node can't tell posters whom a delay slows down from those whom it does not, and both may use it at once. So small posts take 109 to 118 µs against the release's 124 to 129, and the goal of half is missed.
 
 **Lookups** told nobody that their caller waits, and a series of them was enough to make idle nodes keep step. One after another, they took 4.8 ms against the release's 2.2. A lookup now takes its node off the beat, as a post does.
-On five nodes of a busy machine, in turn, the medians of 1,500 were 4.4, 4.6 and 4.3 ms before, and 2.2, 1.6 and 1.3 after. We did not measure what steady lookups cost a loaded cluster, and expect it to be as for posts.
+On five nodes of a busy machine, in turn, the medians of 1,500 were 4.4, 4.6 and 4.3 ms before, and 2.2, 1.6 and 1.3 after. On a quiet one they took 1.7 ms against 4.8, and with 32 at once 5 to 35% more CPU. We did not measure what a few steady lookups cost a loaded cluster.
+
+**Exporters of spans** wait too, but their connector told the node that nobody did. With that mended, `BenchmarkSpans` gave 22,200, 21,800 and 20,500 spans a second against 17,100, 16,800 and 16,900, with equal CPU. On busy cores, eight pairs of runs had shown no gain.
+A lone exporter's small export takes 60 ms either way, probably since its references wait for `limits.AskBeforeCommit`.
 
 ## Drainers
 

@@ -22,6 +22,8 @@ const (
 type Batch struct {
 	// MayWait says that its source sends no more events of an entity while that waits for rules, so these need not hold up others.
 	MayWait bool
+	// Awaited says that a caller gets no answer until it is done, so no node should hold it for the beat.
+	Awaited bool
 	// whole stays open until this part of it is done.
 	whole *Batch
 	// parts count each entity's events.

@@ -253,6 +253,7 @@ func (r *receiver) takeSpans(request *http.Request, body []byte, isProto bool) (
 func (r *receiver) send(ctx context.Context, batch *delivery.Batch) error {
 	ctx, cancel := context.WithTimeout(ctx, exportTimeout)
 	defer cancel()
+	batch.Awaited = true
 	err := r.out.Send(ctx, batch)
 	if err == nil {
 		r.open.add(batch.Done())
