@@ -343,6 +343,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [forwarding-on-real-machines](forwarding-on-real-machines.md) | What frames cost a holder on hundreds of machines, and what ended the collapse. | current |
 | [new-seeds](new-seeds.md) | Runs on new seeds. | history |
 | [the-promises-of-the-fourth-release](the-promises-of-the-fourth-release.md) | The promises of the fourth release, checked from outside. | history |
+| [the-promises-of-format-6](the-promises-of-format-6.md) | The promises of format 6, checked against a record of real nodes under faults. | history |
 | [two-hours-with-expiry](two-hours-with-expiry.md) | Two hours with expiry and churn. | history |
 | [last-attempts-at-the-clients](last-attempts-at-the-clients.md) | Attempts at the clients' needless doubts, waits and losses at exit, none of which was kept. | history |
 | [last-attempts-at-waits](last-attempts-at-waits.md) | Attempts at nine waits and costs, none of which was kept. | history |
