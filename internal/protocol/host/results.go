@@ -21,7 +21,7 @@ type slowResults struct {
 
 type slowResult struct {
 	at     time.Duration
-	era    uint32
+	era    era
 	result request.Result
 }
 
@@ -46,10 +46,12 @@ func identity(e *event.Event) uint64 {
 	return max(maphash.Comparable(hashSeed, c), 1)
 }
 
-// eraOf changes whenever a key's shard may have lost what it had stored.
-func (h *Host) eraOf(key string) uint32 {
+// era changes whenever a shard may have lost what it had stored, and never comes again.
+type era struct{ epoch, resets uint64 }
+
+func (h *Host) eraOf(key string) era {
 	shard := &h.env.View.Shards[h.env.View.ShardOf(key)]
-	return uint32(shard.Epoch + shard.Resets)
+	return era{shard.Epoch, shard.Resets}
 }
 
 func (h *Host) rememberResult(key string, w *waiting) {
