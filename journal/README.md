@@ -308,6 +308,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | entry | subject | status |
 |---|---|---|
 | [an-hour-of-churn](an-hour-of-churn.md) | An hour among five million sleeping monitors, while nodes are replaced. | history |
+| [an-hour-of-the-shop](an-hour-of-the-shop.md) | Four languages under deploys and kills, with every verdict checked. | current |
 | [figures-with-lanes-and-the-ferry](figures-with-lanes-and-the-ferry.md) | The single runs beside `bb9736ec`, and the figures that they replaced in the manual. | history |
 | [judging-a-load](judging-a-load.md) | Timing and judging a load without disturbing it. | current |
 | [measuring-a-sick-fleet](measuring-a-sick-fleet.md) | Benchmarks with slow, lossy and aged nodes. | current |
