@@ -62,5 +62,7 @@ With one node alone for 12 s under posts, eight runs had 58 to 105 such keys of 
 
 **Tests.** `TestABacktestEqualsTheClusterAcrossRandomOutages` (internal/verify/e2e) runs random posts, two outages and a pause on real nodes. The cluster itself shows which keys are at an edge, by the same rules with windows that are a little off. Before the fix, and with no pause, three seeds gave 434, 461 and 76 differences.
 With the pause, 3 of 13 later runs failed by 2 to 4 verdicts. Their archives were not kept, but each had a post that seems to have waited through the pause. So the edge now spans a post's whole try, and keys whose tries the cluster may have forgotten are left out. Eight runs then passed, and both earlier builds still failed.
+A second reader put those keys back, since none of their 853 verdicts differed in seven runs, four at a time on five cores. The wider edge stays, as the manual measures it from an arrival, and one of the seven needed it.
+Another of them failed by two verdicts of one key, with or without either change. Two tries of its answer had waited through the pause, and only the refused one stated an age. The cluster passed it, and the backtest did not. That was not traced.
 Four clusters with the race detector on four cores collapsed, and three of them differed by 8 to 300 verdicts. The keys that were looked at mostly had tries that were logged and then not committed for many seconds.
-`TestABacktestCountsTheTimeInWhichTheClusterRan` (internal/tools/archive) has clocks that go back, stand still and leap.
+`TestABacktestCountsTheTimeInWhichTheClusterRan` (internal/tools/archive) has clocks that go back, stand still and leap. One of its first 300 seeds fails, as `TestALeapDoesNotUndoTheSecondRestoreOfABackup`. With that leap 0.2 s longer, it passes.

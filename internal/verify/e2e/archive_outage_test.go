@@ -119,9 +119,7 @@ type timedPost struct {
 	line                  string
 	emitted, delay, pause time.Duration
 	statesAge             bool
-	// Its last try lasted from tried to answered. Nodes have refused others from firstRefused on, and one took slowest for that.
-	tried, answered, firstRefused time.Time
-	slowest                       time.Duration
+	tried, answered       time.Time // of its last try
 }
 
 func (p *timedPost) try(ctx context.Context, url string, began time.Time) (acked bool) {
@@ -135,9 +133,7 @@ func (p *timedPost) try(ctx context.Context, url string, began time.Time) (acked
 		return false
 	}
 	defer answer.Body.Close()
-	if p.answered = time.Now(); answer.StatusCode != http.StatusOK {
-		p.firstRefused, p.slowest = cmp.Or(p.firstRefused, p.answered), max(p.slowest, p.answered.Sub(p.tried))
-	}
+	p.answered = time.Now()
 	_, err = io.Copy(io.Discard, answer.Body)
 	return err == nil && answer.StatusCode == http.StatusOK
 }
@@ -241,10 +237,6 @@ func TestABacktestEqualsTheClusterAcrossRandomOutages(t *testing.T) {
 
 	again, compared := verdictsOf("check", dir), map[string]int{}
 	for key, posts := range exchanges {
-		// The cluster may have forgotten such tries: see TestABacktestLeavesOutATryThatTheClusterNeverTook.
-		if posts[0].slowest > firesEdge || slices.ContainsFunc(posts, func(p timedPost) bool { return p.slowest > 0 && p.answered.Sub(p.firstRefused) > limits.RefusedLease }) {
-			continue
-		}
 		statesAge := slices.ContainsFunc(posts[1:], func(p timedPost) bool { return p.statesAge })
 		followsRestart := slices.ContainsFunc(posts[1:], func(p timedPost) bool {
 			return slices.ContainsFunc(restarts, func(at time.Time) bool { return p.answered.Sub(at).Abs() < limits.RefusedLease+2*firesEdge })
