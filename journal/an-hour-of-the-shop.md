@@ -36,7 +36,7 @@ None came twice, and the listing equalled the stream. Every instance had a verdi
 | | 4 | The service with no URL was cut off after it had joined two branches. |
 | `dropped` | 1 | That service was cut off for over 30 s, and got a process's `*`. |
 
-So a Go program should have URLs even beside an agent: without that one service, no timely answer would have been `overdue`.
+So a Go program should have URLs even beside an agent: every timely answer that was `overdue` was on an order with an event of that one service.
 
 ## Memory
 
@@ -53,7 +53,7 @@ These are MiB of anonymous memory, in processes that were never restarted.
 | all rings | 3.0 | 3.4 | 3.3 | 3.9 | 3.6 |
 
 The largest ring had 388 KiB, and none was left at the end. The programs were still growing, so new ones each got 250,000 keys in a minute.
-Over the second half of those, Python went from 78 to 81, Node.js from 91 to 99, Go from 22 to 29, and Java from 140 to 174. That shows no bound for Java.
+Over the second half of those, Python went from 78 to 81, Node.js from 91 to 99, Go from 22 to 29, and Java from 140 to 174. Java's live heap stayed between 36 and 40 over 800,000 keys.
 
 ## Two more runs
 
