@@ -9,3 +9,5 @@ These were written before any machine was started.
 
 [The last runs](forwarding-on-real-machines.md) had 255 machines, no sleeping monitors, and no run of over a minute. Their holders had nothing to copy or merge.
 One machine has neither the disk for these monitors nor the cores for these nodes, and no smaller cluster answers a question about the full size. Fifteen machines rehearse the scripts first.
+
+**We asked for 1,000 machines, and again no more than 500 were to be had.** So the answers are for 500 machines, with the full data, rules and rates. In the last runs each machine has two nodes, which shows what 1,000 members cost the protocol.
