@@ -342,6 +342,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [figures-of-format-6](figures-of-format-6.md) | The single runs behind the manual's present figures, and the next bottlenecks. | history |
 | [where-the-time-goes](where-the-time-goes.md) | The target at full size: where its time goes, beside the hardware's limit. | current |
 | [forwarding-on-real-machines](forwarding-on-real-machines.md) | What frames cost a holder on hundreds of machines, and what ended the collapse. | current |
+| [the-target-on-real-machines](the-target-on-real-machines.md) | The target on 500 noisy machines: every row, and what stands in the way. | current |
 | [new-seeds](new-seeds.md) | Runs on new seeds. | history |
 | [the-promises-of-the-fourth-release](the-promises-of-the-fourth-release.md) | The promises of the fourth release, checked from outside. | history |
 | [the-promises-of-format-6](the-promises-of-format-6.md) | The promises of format 6, checked against a record of real nodes under faults. | history |
