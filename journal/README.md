@@ -204,6 +204,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [changing-secrets](changing-secrets.md) | Separate tokens, and secrets that change on a running cluster. | current |
 | [observers](observers.md) | Who must agree that a node is down. | current |
 | [who-votes](who-votes.md) | Which nodes vote, and how votes move. | current |
+| [replacing-a-voter](replacing-a-voter.md) | How a silent voter is replaced, so that any zone may go meanwhile. | current |
 | [the-later-restore-goes-on](the-later-restore-goes-on.md) | Why a restore ended as one cluster. | superseded by [a-new-identity](a-new-identity.md) |
 | [releases-that-mix](releases-that-mix.md) | An active format, so that adjacent releases work together. | current |
 | [leaving-format-4](leaving-format-4.md) | What went with format 4, and why the two sides of an upgrade only refuse each other. | current |
