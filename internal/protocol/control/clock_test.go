@@ -128,6 +128,20 @@ func TestAProcessThatIsAdmittedWhileItChecksItsTimeDoesNotStartAgain(t *testing.
 
 // The survivor's last message has waited for a link through its pause. An age that spans the time which is then left out must be cut.
 func TestAMessageFromBeforeAPauseHidesNoOutage(t *testing.T) {
+	hearAnOldMessage(t, 1, (*machine).resume)
+}
+
+func TestADeadProcessesLastMessageHidesNoOutage(t *testing.T) {
+	hearAnOldMessage(t, 1, (*machine).start)
+}
+
+// They come for longer than a leader waits for an answer.
+func TestCopiesOfAnOldMessageHideNoOutage(t *testing.T) {
+	hearAnOldMessage(t, 30, (*machine).start)
+}
+
+func hearAnOldMessage(t *testing.T, copies time.Duration, endPause func(*machine)) {
+	t.Helper()
 	for seed := range uint64(16) {
 		w := running(t, seed, 3, 16)
 		w.lenient = true
@@ -148,9 +162,14 @@ func TestAMessageFromBeforeAPauseHidesNoOutage(t *testing.T) {
 		}
 		w.run(6 * time.Second)
 		for _, m := range others {
-			m.do(m.Control, func() { _ = m.Receive(m.time(), slices.Clone(last)) }) // only its time matters
+			for i := range copies {
+				w.after(i*100*ms, func() {
+					m.do(m.Control, func() { _ = m.Receive(m.time(), slices.Clone(last)) }) // only its time matters
+				})
+			}
 		}
-		survivor.resume()
+		w.run(0)
+		endPause(survivor)
 		w.run(20 * ms)
 		for _, m := range others {
 			m.SetDiskStalled(false)
@@ -160,6 +179,56 @@ func TestAMessageFromBeforeAPauseHidesNoOutage(t *testing.T) {
 			if lost, steady := w.now-since-(m.Now(m.time())-before), m.Clock(m.time()).SteadySince; lost > 100*ms && steady < before-time.Second {
 				t.Errorf("seed %d: %s has left out %v after %v, and takes its time for steady since %v", seed, m.name, lost, before, steady)
 			}
+		}
+	}
+}
+
+// Only a starter stands for election, so it is the survivor's answer that spares the cluster an outage.
+func TestVotersThatRestartBesideASurvivorNoteNoOutage(t *testing.T) {
+	for seed := range uint64(16) {
+		w := running(t, seed, 3, 16)
+		w.lenient, w.delay = true, time.Duration(1+4*seed)*ms
+		survivor := w.nodes[0]
+		if _, err := w.putRules(survivor, "with deadlines"); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Second)
+		before := survivor.Now(survivor.time())
+		survivor.SetDiskStalled(true)
+		start(w.nodes[1:]...)
+		w.run(3 * time.Second)
+		survivor.SetDiskStalled(false)
+		w.settle()
+		for _, m := range w.nodes {
+			if steady := m.Clock(m.time()).SteadySince; len(m.View().Outages) > 0 || steady > before-time.Second {
+				t.Errorf("seed %d: %s has the outages %v, and takes its time for steady since %v", seed, m.name, m.View().Outages, steady)
+			}
+		}
+	}
+}
+
+func TestALeaderThatFirstHearsASurvivorAfterItsElectionNotesNoOutage(t *testing.T) {
+	for seed := range uint64(8) {
+		w := running(t, seed, 8, 16)
+		w.lenient = true
+		voters := w.voters()
+		if _, err := w.putRules(voters[0], "with deadlines"); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Second)
+		for _, m := range w.nodes {
+			if !slices.Contains(voters, m) {
+				w.isolate(m, true, true)
+			}
+		}
+		w.run(10 * ms)
+		start(voters...)
+		w.until("leader", 5*time.Second, func() bool {
+			return slices.ContainsFunc(voters, func(m *machine) bool { return m.Leader() != 0 })
+		})
+		w.heal()
+		if w.settle(); len(w.newest.Outages) > 0 {
+			t.Errorf("seed %d: the outages are %v", seed, w.newest.Outages)
 		}
 	}
 }

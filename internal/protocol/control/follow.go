@@ -318,8 +318,8 @@ func (c *Control) install(next *state.State, change state.Change) {
 // showView lets an admitted process work under its state. Its time can't go back from then on, so it first waits for any doubt about that to end.
 func (c *Control) showView() {
 	if len(c.state.Shards[0].Members) > 0 && (c.view != nil || !c.DoubtsTime()) {
-		c.view = &c.state.View
 		c.settleSteadiness()
+		c.view = &c.state.View
 	}
 }
 

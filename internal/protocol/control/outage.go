@@ -41,9 +41,9 @@ func (c *Control) hearSavedClock(m *message) {
 	}
 }
 
-// noteOutage is due for a leader's first change. It has the cluster go on from the time on the disks, unless it has heard one that worked on.
+// noteOutage is due for a leader's first change. It has the cluster go on from the time on the disks, unless a node that worked on has answered it.
 func (l *leader) noteOutage(next *state.State, now time.Duration) {
-	if l.view != nil || l.clock.steadySince != 0 || len(next.Rules) == 0 {
+	if l.view != nil || l.clock.steadySince != 0 && l.clock.vouched || len(next.Rules) == 0 {
 		return
 	}
 	o := cluster.Outage{Term: l.term, Until: now, Length: cluster.MaxTimeout}

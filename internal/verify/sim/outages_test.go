@@ -83,3 +83,35 @@ func TestATimelyAnswerCountsAtANodeThatHasLostItsDiskInAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// The last node's frames wait for their links through its pause, and it dies as they leave. Most voters ran between the two emits.
+func TestALateAnswerDoesNotPassAfterADeadNodesOldFrames(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, oldFrames bool) error {
+		const pause, lastFrames = 6 * time.Second, 200 * ms
+		s := raceStage(t)
+		last := s.followingSpare()
+		s.ack(s.home, askEvent)
+		last.Cut(true, true) // which holds the timeout back
+		s.Run(raceWithin + time.Second)
+		s.emit(answerEvent, 0)
+		s.Run(time.Second)
+		for _, n := range s.Nodes {
+			if n != last {
+				n.Kill()
+			}
+		}
+		last.Cut(false, false)
+		if oldFrames {
+			s.Net.Distance = func(_, _ *Node) time.Duration { return pause + lastFrames }
+		}
+		s.Run(lastFrames)
+		s.Net.Distance = nil
+		last.Pause(true)
+		s.Run(pause)
+		last.Kill()
+		s.startAllBut()
+		s.await(time.Minute, "the home is back", s.home.Ready)
+		s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{s.home}, answerEvent))
+		return s.lateAnswerPassed()
+	})
+}
