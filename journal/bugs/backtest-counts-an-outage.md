@@ -63,6 +63,22 @@ With one node alone for 12 s under posts, eight runs had 58 to 105 such keys of 
 **Tests.** `TestABacktestEqualsTheClusterAcrossRandomOutages` (internal/verify/e2e) runs random posts, two outages and a pause on real nodes. The cluster itself shows which keys are at an edge, by the same rules with windows that are a little off. Before the fix, and with no pause, three seeds gave 434, 461 and 76 differences.
 With the pause, 3 of 13 later runs failed by 2 to 4 verdicts. Their archives were not kept, but each had a post that seems to have waited through the pause. So the edge now spans a post's whole try, and keys whose tries the cluster may have forgotten are left out. Eight runs then passed, and both earlier builds still failed.
 A second reader put those keys back, since none of their 853 verdicts differed in seven runs, four at a time on five cores. The wider edge stays, as the manual measures it from an arrival, and one of the seven needed it.
-Another of them failed by two verdicts of one key, with or without either change. Two tries of its answer had waited through the pause, and only the refused one stated an age. The cluster passed it, and the backtest did not. That was not traced.
+Another of them failed by two verdicts of one key, with or without either change. Two tries of its answer had waited through the pause, and only the refused one stated an age. The cluster passed it, and the backtest did not (see below).
 Four clusters with the race detector on four cores collapsed, and three of them differed by 8 to 300 verdicts. The keys that were looked at mostly had tries that were logged and then not committed for many seconds.
 `TestABacktestCountsTheTimeInWhichTheClusterRan` (internal/tools/archive) has clocks that go back, stand still and leap. One of its first 300 seeds fails, as `TestALeapDoesNotUndoTheSecondRestoreOfABackup`. With that leap 0.2 s longer, it passes.
+
+**Two tries in a pause.** With six runs at a time on five cores, and their archives kept, 4 of 18 failed, by five keys. Four of those had the same course:
+
+1. Two tries of an answer wait at one node through the pause. The one that states no age is logged on waking, by its handler.
+2. The one with an age is refused unlogged, since the node can't date it. The loop notes its stamp.
+3. The loop then submits the first, and the host lends it that stamp. So the cluster passes the answer at once.
+4. The sender's next try comes 0.7 to 1.1 s later. Nothing is held by then, so the backtest has fired the deadline.
+
+The log had asked the node's memory of refusals, but before step 2. Now a host that backdates an answer by over 20 ms has it logged again (`TestAnAnswerThatARefusedTryBackdatesIsTracedAgain`).
+If the log had recalled that stamp already, the second record is needless, and the archiver drops it. Three other ways were weighed, and not built:
+
+- The backtest could lend a later try's age to the first. But the archive looks the same if that age was first stated after the deadline fired, and the cluster then says `overdue`.
+- The log could see refusals before the loop does. But a refusal can also come between the logging and the submit.
+- Refused tries could be logged. That would count more tries that the cluster never took.
+
+A trigger that loses the same race still counts from its later stamp in a backtest, since no repeat moves a deadline. No run showed that.

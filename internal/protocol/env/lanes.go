@@ -26,7 +26,7 @@ type lane struct {
 func (e *Env) NewLane(number, lanes int, random *rand.Rand) *Env {
 	l := &Env{
 		lane: lane{loop: e, number: number, lanes: lanes},
-		Wall: e.Wall, Rand: random, Log: e.Log, Watermarks: e.Watermarks, Sizes: e.Sizes,
+		Wall: e.Wall, Rand: random, Log: e.Log, Watermarks: e.Watermarks, Sizes: e.Sizes, Trace: e.Trace,
 	}
 	return l
 }
