@@ -82,3 +82,6 @@ If the log had recalled that stamp already, the second record is needless, and t
 - Refused tries could be logged. That would count more tries that the cluster never took.
 
 A trigger that loses the same race still counts from its later stamp in a backtest, since no repeat moves a deadline. No run showed that.
+
+**A hold that began too late.** The fifth key was `overdue` in the cluster, and passed by the backtest. Its answer was refused 47 ms after the deadline had fired, and its age made it hold the key from 3 s before.
+The next try logged that hold, and the backtest took it to mean that the deadline had waited. A logged hold now lies no further back than the key's deadlines had got in the round before it began (`TestHoldsSayHowFarAKeysDeadlinesHaveFired`).

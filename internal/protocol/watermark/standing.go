@@ -27,6 +27,7 @@ type standing struct {
 	lease   []heard       // the latest rounds, back to the one that limits.RefusedLease of them have followed
 	holds   *Holds        // as of the round holdsOf
 	holdsOf time.Duration
+	passed  time.Duration // how far the deadlines of all other keys had got then
 }
 
 // heard is a round, and what standing.hearing was then.

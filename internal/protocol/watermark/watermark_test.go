@@ -227,3 +227,35 @@ func BenchmarkASecondOfRounds(b *testing.B) {
 		})
 	}
 }
+
+// A backtest fires deadlines by Holds. They must lie neither ahead of a key's, nor behind those that have fired.
+func TestHoldsSayHowFarAKeysDeadlinesHaveFired(t *testing.T) {
+	for _, crowd := range []int{0, 5000} { // among so many, a word names only shards
+		f := newFleet(t, 3)
+		home, fired := f.nodes[0], map[string]time.Duration{"early": 0, "late": 0}
+		watch := func() {
+			holds := home.Holds()
+			for key := range fired {
+				if fired[key] = max(fired[key], bound(home, key)); holds == nil || holds.Since(key) == never {
+					continue
+				}
+				if off := holds.Since(key) - fired[key]; off > clockDrift || off < -2*slowRound && crowd == 0 {
+					t.Fatalf("among %d, the hold of %q is off by %v", crowd, key, off)
+				}
+			}
+		}
+		f.run(10*time.Second, watch)
+		f.waiting[1]["early"] = f.now
+		f.run(5*time.Second, watch)
+		f.waiting[2]["late"] = f.now - 4*time.Second // as a refused answer with that age does
+		for i := range crowd {
+			f.waiting[1][fmt.Sprint(i)] = f.now - 6*time.Second
+		}
+		f.run(3*time.Second, watch)
+		for key := range fired {
+			if home.Holds().Since(key) > f.now-3*time.Second {
+				t.Errorf("among %d, %q is not held", crowd, key)
+			}
+		}
+	}
+}
