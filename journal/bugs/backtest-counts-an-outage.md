@@ -85,3 +85,7 @@ A trigger that loses the same race still counts from its later stamp in a backte
 
 **A hold that began too late.** The fifth key was `overdue` in the cluster, and passed by the backtest. Its answer was refused 47 ms after the deadline had fired, and its age made it hold the key from 3 s before.
 The next try logged that hold, and the backtest took it to mean that the deadline had waited. A logged hold now lies no further back than the key's deadlines had got in the round before it began (`TestHoldsSayHowFarAKeysDeadlinesHaveFired`).
+
+**A hold of over 10 s.** The log cut every hold to 10 s, since a new process knows no watermark. After all nodes were paused for 18 s, a backtest therefore gave `violated` for `unordered`, and `overdue` for a timely answer (`TestABacktestWaitsThroughALongPauseAsTheClusterDoes`).
+That bound now applies only to a process's first watermark. The price is that a node which alone was paused or cut off logs a hold for all that time, while the others fire deadlines.
+For an event that it took in then, a backtest can give `unordered` where the cluster gave `violated`, or pass a timely answer that was `overdue`. That was so before, within 10 s.

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// mostHeld is the longest for which all deadlines wait. A node that has just started knows no watermark.
-	mostHeld      = 10 * time.Second
+	// heldAtStart is the longest for which a start holds all deadlines back. A new process knows no watermark.
+	heldAtStart   = 10 * time.Second
 	watermarkFile = "watermark"
 )
 
@@ -35,7 +35,11 @@ type Clock struct {
 
 // SetClock is due whenever the clock may have changed, from one goroutine. Until the first call, events get no stamps.
 func (s *Split) SetClock(c *Clock) {
-	s.watermark = min(max(c.Watermark, s.watermark), time.Since(c.Zero))
+	now := time.Since(c.Zero)
+	if s.usual.clock.Load() == nil {
+		s.watermark = max(s.watermark, now-heldAtStart)
+	}
+	s.watermark = min(max(c.Watermark, s.watermark), now)
 	c.Watermark = s.watermark
 	s.usual.clock.Store(c)
 	s.brief.clock.Store(c)
@@ -85,7 +89,7 @@ func newStamper(c *Clock, now, arrived time.Time) stamper {
 
 func (s *stamper) hold(watermark time.Duration) {
 	if s.stamp.Held = 0; s.now-watermark > schema.UsualHold {
-		s.stamp.Held = min(s.now-watermark, mostHeld).Milliseconds()
+		s.stamp.Held = (s.now - watermark).Milliseconds()
 	}
 }
 

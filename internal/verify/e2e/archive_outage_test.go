@@ -302,3 +302,44 @@ func TestABacktestLeavesOutATryThatTheClusterNeverTook(t *testing.T) {
 	}
 	known.Bug(t, broken, "answered inconclusive")
 }
+
+// Both events come in time, and lie in a socket for longer than a new process's deadlines would wait.
+func TestABacktestWaitsThroughALongPauseAsTheClusterDoes(t *testing.T) {
+	t.Parallel()
+	const wait, pause = 5 * time.Second, 18 * time.Second
+	u, dir := newUser(t), t.TempDir()
+	c := u.cluster(local.Options{Nodes: 3})
+	u.run(0, fmt.Sprintf(`entity: order
+rules:
+  - {name: paid, when: shipped, require: charged, unlinked: {wait: %v}}
+  - {name: answered, when: shipped, expect: charged, order: any, within: %[1]v}
+`, wait), "rules", "put", "-", "--remove-entities")
+	u.background("archive", dir)
+	u.awaitArchive(dir)
+	_, err := c.Nodes[0].Client().Post(t.Context(), []byte(`{"entity":"order","key":"o-1","type":"shipped","source":"shop","seq":1}`))
+	u.must(err)
+	var posting sync.WaitGroup
+	posting.Go(func() {
+		p := timedPost{line: `{"entity":"order","key":"o-1","type":"charged","source":"bank","seq":1}`}
+		for time.Sleep(time.Second); !p.try(t.Context(), c.Nodes[0].URL, time.Time{}) && t.Context().Err() == nil; {
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	u.pauseAllFor(c, pause)
+	posting.Wait()
+	var live map[string]string
+	u.eventually("the order is judged", func() bool {
+		output, _ := u.command(t.Context(), "verdicts").Output()
+		live = u.outcomesIn(string(output))
+		return len(live) >= 2
+	})
+	if got := tallyOf(live); got != "map[answered satisfied match:1 paid inconclusive unordered:1]" {
+		t.Fatalf("the cluster gave %s", got)
+	}
+	u.awaitArchive(dir)
+
+	output, _ := u.command(t.Context(), "check", dir).Output() // the exit code depends on the verdicts
+	if again := u.outcomesIn(string(output)); !maps.Equal(again, live) {
+		t.Errorf("the backtest gives %s", tallyOf(again))
+	}
+}
