@@ -59,6 +59,8 @@ Reading the cluster's own `overdue` verdicts would settle those, but only for un
 
 One difference is open. A try that a node logs and then refuses counts in the backtest, but the cluster forgets it if that node stops (`TestABacktestLeavesOutATryThatTheClusterNeverTook`).
 With one node alone for 12 s under posts, eight runs had 58 to 105 such keys of 600. Most were timely answers that only the backtest passed, and 1 to 41 were `overdue` only there. Logging refusals would not settle it, since a refused event may still be committed.
+Such a try can decide a verdict. With three planned stops and no gap, a backtest gave `violated` for `unordered`, and `satisfied` for `overdue` (`TestATryThatTheClusterNeverTookDecidesNoBacktest`).
+The pass is true to when the answer was emitted. The violation need not be, since the wait runs while the unlinked event's sender finds no node to take it.
 
 **Tests.** `TestABacktestEqualsTheClusterAcrossRandomOutages` (internal/verify/e2e) runs random posts, two outages and a pause on real nodes. The cluster itself shows which keys are at an edge, by the same rules with windows that are a little off. Before the fix, and with no pause, three seeds gave 434, 461 and 76 differences.
 With the pause, 3 of 13 later runs failed by 2 to 4 verdicts. Their archives were not kept, but each had a post that seems to have waited through the pause. So the edge now spans a post's whole try, and keys whose tries the cluster may have forgotten are left out. Eight runs then passed, and both earlier builds still failed.

@@ -343,3 +343,63 @@ rules:
 		t.Errorf("the backtest gives %s", tallyOf(again))
 	}
 }
+
+// The last node logs events that it can't commit, and stops. No node crashes, so the archive has no gap.
+// The cluster then gets one trigger together with its unlinked event, and another long before its answer.
+func TestATryThatTheClusterNeverTookDecidesNoBacktest(t *testing.T) {
+	t.Parallel()
+	const wait = 3 * time.Second
+	u, dir := newUser(t), t.TempDir()
+	c := u.cluster(local.Options{Nodes: 3})
+	u.run(0, fmt.Sprintf(`entity: order
+rules:
+  - {name: paid, when: shipped, require: charged, unlinked: {wait: %v}}
+  - {name: answered, when: held, expect: released, within: %[1]v}
+`, wait), "rules", "put", "-", "--remove-entities")
+	u.background("archive", dir)
+	u.awaitArchive(dir)
+	const (
+		shipped  = `{"entity":"order","key":"o-1","type":"shipped","source":"shop","seq":1}` + "\n"
+		charged  = `{"entity":"order","key":"o-1","type":"charged","source":"bank","seq":1}` + "\n"
+		held     = `{"entity":"order","key":"o-2","type":"held","source":"shop","seq":1}` + "\n"
+		released = `{"entity":"order","key":"o-2","type":"released","source":"shop","seq":2}` + "\n"
+	)
+	post := func(body string) (schema.Acked, error) { return c.Nodes[0].Client().Post(t.Context(), []byte(body)) }
+	retry := func(body string) {
+		_, err := apiclient.Retry(t.Context(), func() (schema.Acked, error) { return post(body) })
+		u.must(err)
+	}
+	for _, n := range c.Nodes[1:] {
+		u.must(n.Stop(t.Context()))
+	}
+	u.eventually("the last node is not ready", func() bool { return c.Nodes[0].Client().Ready(t.Context()) != nil })
+	if _, err := post(shipped + held + released); err == nil {
+		t.Fatal("one node has acknowledged an event")
+	}
+	_ = c.Nodes[0].Stop(t.Context()) // it can hand nothing over
+	u.startAllAfter(c, 0)
+	var live map[string]string
+	judged := func(count int) func() bool {
+		return func() bool {
+			output, _ := u.command(t.Context(), "verdicts").Output()
+			live = u.outcomesIn(string(output))
+			return len(live) >= count
+		}
+	}
+	retry(held)
+	u.eventually("the second order times out", judged(1))
+	time.Sleep(2 * firesEdge)
+	retry(charged + shipped + released)
+	u.eventually("both orders are judged", judged(2))
+	if got := tallyOf(live); got != "map[answered inconclusive overdue:1 paid inconclusive unordered:1]" {
+		t.Fatalf("the cluster gave %s", got)
+	}
+	u.awaitArchive(dir)
+
+	var broken error
+	output, _ := u.command(t.Context(), "check", dir).Output() // the exit code depends on the verdicts
+	if again := u.outcomesIn(string(output)); !maps.Equal(again, live) {
+		broken = fmt.Errorf("the backtest gives %s", tallyOf(again))
+	}
+	known.Bug(t, broken, "map[answered satisfied match:1 paid violated no_match:1]")
+}
