@@ -20,6 +20,11 @@ A second way led there too. A monitor remembers that everyone was heard, so a su
 
 A monitor with doubt towards a connector now also needs its present home to have heard everyone.
 
-**Cost.** While the control group has no leader, no doubt settles for an entity that a log may feed. A relay has no breaks, and needs no leader.
+**Cost.** While the control group has no leader, no doubt settles for an entity that a log may feed. Such doubt ends as `unsure` at the pending timeout (`TestDoubtBesideALogEndsInTimeWithNoLeader`).
+A relay has no breaks. Yet it lists a log while it has unsealed types, and then the doubt of all entities needs a leader too.
 
 **Tests.** `TestRandomLaggingViewsSettleNoDoubtAcrossABreak` passes 1,000 seeds. `TestOnlyAHomeThatHasHeardAConnectorKnowsOfItsBreak` has the second way.
+
+**A lead that was no bug.** A node whose view lacks both a slot and its break confirms nothing, but it takes no proof either, and asks again (`TestANodeThatLacksALogAndItsBreakProvesNothing`).
+Only a relay can be listed with no log and gain one later, and a node with the older view does take its proof unconfirmed. With a gate put in by hand, that settled across the break in 30 of 30 seeds.
+No relay stores a cursor. If one ever does, `storeAnswered` must confirm for every store.
