@@ -140,3 +140,46 @@ The second needs 19 µs, where the nodes alone take 20 to 26, in [a flat profile
 | slowest | 380, 95, 50; 839, 67, 56 | 612, **1,280**, 593; 450, 272, 689 |
 
 **This is worse than the release, and one run of six missed the aim of 1 s.** Waits of 200 to 500 ms recur for about seven seconds, where the old build's mostly end at once. We did not trace them.
+
+## A death at the peak
+
+The new build is `a36d39e5`. Five nodes held 2 million sleeping monitors, and their capacity was measured for a minute in posts of 25. On fresh copies of the disks they then got a share of it, and a node that got no events was harmed. `nft` made the cuts.
+The driver is not in the repository. `bench/soak --node-cores 3 --post 25 --duration 1m --share 0.8 --spare-last fill full kill` runs a like case.
+Seven clusters filled all 32 cores and shared the disk, and each load had one core. New runs lasted 180 s. The old build ran once, for 50 s. No verdict was bad.
+
+**The machine was noisy at first.** Its cores waited 208 s for their host in the old run, and 420, 31 and 3 s in the new ones.
+
+| | capacity, thousand events/s: old; new | slowest verdict, s: old | new |
+|---|---|---|---|
+| three shared cores at 80%: a kill | 21; 42, 47, 47 | 47 | **3.1, 1.3,** 0.49 |
+| a pause | 22; 42, 46, 48 | 55 | **1.8,** 0.74, 0.53 |
+| a cut | 22; 43, 45, 49 | 49 | **4.7,** 0.78, 0.64 |
+| a core each, at 80% of four fifths: a kill | 34; 57, 68, 65 | 32 | 0.66, **1.04,** 0.55 |
+| a cut | 32; 63, 65, 66 | 25 | **1.6,** 0.92, 0.51 |
+
+The old build ended at 21 to 29% of its capacity, with 214 to 545 shards short of a copy. Every new run carried all that was offered, and had all copies by its end.
+**The aim of 1 s in three runs of three is missed:** it held in 9 of 15, which include all five of the quiet round. So the collapse is gone, but a repair uses up the slack, and stolen cores become waits. Its [copies and the merges after them](a-successor-that-waits.md#where-an-events-time-goes) are the next bottleneck.
+
+## Twice the capacity
+
+These ran beside those, for 30 s. Posts among the sleepers had three cores for the nodes. Kestrel had two, and a bystander with 500 events/s, which the measure of capacity lacked. Of Kestrel's verdicts, only the bystander's were checked.
+
+| | capacity, thousand events/s: old; new | % carried: old | new | bystander's p99, ms: old | new |
+|---|---|---|---|---|---|
+| library | 26; 29, 33, 36 | 73 | 107, 106, 104 | 2,839 | 366, 357, 448 |
+| stream | 50; 55, 60, 80 | 78 | 66, 75, 89 | 119 | 138, 361, 117 |
+| HTTP | 34; 52, 61, 67 | 51 | 52, 61, 78 | 183 | 196, 148, 130 |
+| posts of 25 among sleepers | 22; 42, 45, 49 | 1 | 69, 80, 88 | | |
+
+**Only the library meets 90%.** In a flood an event cost 1.2 to 1.4 times as much by stream as at full speed, and 1.2 to 1.8 times by HTTP. We took no profile, and an earlier one blames [refusals and new connections](a-successor-that-waits.md#connections-in-a-backlog).
+
+## A zone of sixty nodes
+
+Sixty processes on seven cores got 1,500 events/s by stream, and lost one zone of three, which came back after 8 s. Four such clusters ran at once, one of them old.
+
+| slowest verdict, ms | old | `a36d39e5` |
+|---|---|---|
+| the zone's power is cut | 285 | 135, 175, 144 |
+| a cut spreads for 5 s | 2,529 | 86, 211, 102 |
+
+We did not repeat [the 1,000 simulated nodes](a-cut-that-spreads.md), or [the hour's soak](a-successor-that-waits.md#an-hour), whose figures are of `92521ebb`.
