@@ -337,7 +337,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [open-ends-of-the-cluster](open-ends-of-the-cluster.md) | What only the journal admitted, and what became of each. | history |
 | [five-hundred-million](five-hundred-million.md) | Twelve machines with 500 million monitors, and what gave out. | history |
 | [a-thousand-machines](a-thousand-machines.md) | 100 and 499 machines beside `bb9736ec`, and what gives out next. | history |
-| [figures-of-the-fourth-release](figures-of-the-fourth-release.md) | The single runs behind the present figures, and those that they replaced. | history |
+| [figures-of-the-fourth-release](figures-of-the-fourth-release.md) | The single runs behind the figures of `4e200e32`, and those that they replaced. | history |
 | [last-figures-of-the-fourth-release](last-figures-of-the-fourth-release.md) | Last figures of the fourth release. | history |
 | [figures-after-the-rings](figures-after-the-rings.md) | Five nodes beside `5a0151f3`, before the work on cost. | history |
 | [figures-of-format-6](figures-of-format-6.md) | The single runs behind the manual's present figures, and the next bottlenecks. | history |

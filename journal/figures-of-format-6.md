@@ -5,6 +5,53 @@ Each sitting had a fresh machine with 32 AMD EPYC virtual cores and one disk. Bu
 Clusters often ran side by side on cores of their own (`taskset`, each with its own `ROVE_SPOOL`). Busy neighbours raise the CPU for an event, so compare only within a row.
 Kestrel had the seeds 601 to 603, which nothing was tuned to. "µs" is the nodes' CPU for an event.
 
+## The default workload
+
+The new build is `b0c57454`. `bench/onemachine --short --duration 6s` had all 32 cores. The cores waited 78 s for their host in the first old run, and 36 s in the second new one.
+
+| scenario | figure | old | new |
+|---|---|---|---|
+| `stream-full` | thousand events/s | 525, 668, 659 | 816, 837, 840 |
+| | µs | 33.6, 32.1, 32.2 | 23.7, 23.9, 23.9 |
+| `client-full` | thousand events/s | 236, 307, 298 | 412, 407, 400 |
+| | µs | 55.7, 49.1, 50.8 | 31.1, 31.8, 33.1 |
+| | the load's µs | 32, 24, 26 | 20, 21, 22 |
+| | largest node, MiB | 162, 183, 173 | 222, 240, 225 |
+| `kill` | calm p99, ms | 20, 17, 18 | 55, 54, 55 |
+| | slowest verdict, ms | 150, 131, 172 | 99, 92, 112 |
+| `pause` | the same | 380, 329, 343 | 93, 97, 113 |
+| `cut` | the same | 369, 350, 318 | 114, 100, 101 |
+
+`baseline` (`4ca292d0`) ran after each new run, with the same sizes.
+
+| | thousand events/s: `baseline` | new | µs: `baseline` | new |
+|---|---|---|---|---|
+| `client-full` | 281, 255, 280 | as above | 50, 53, 51 | as above |
+| `http-full` | 333, 319, 354 | 818, 681, 816 | 20.5, 21.0, 19.3 | 24.4, 25.5, 24.3 |
+
+Fixed rates were `client-10k --warmup 14s --duration 8s --processes 50 --rate R`, with 3,000, 12,000 and 20,000 live parcels, side by side. [The 100 nodes](one-forwarding-layer.md#a-hundred-processes) ran alone.
+
+| events/s a node | µs: old | new | times less | aim | new p99, ms |
+|---|---|---|---|---|---|
+| 250 | 621, 584, 604 | 207, 247, 230 | 2.6 | 4 | 52, 124, 53 |
+| 1,000 | 306, 285, 286 | 81, 93, 82 | 3.5 | 4 | 53, 158, 53 |
+| 5,000 | 99, 86, 87 | 34, 35, 35 | 2.5 | 4 | 54, 142, 54 |
+| 250, among 100 nodes | 477, 463, 460 | 192, 188, 186 | 2.5 | 3 | 54, 54, 54 |
+| none: millicores of `rove up`'s nodes | 28.1, 28.6, 28.1 | 9.2, 9.1, 9.2 | 3.1 | | |
+
+With nothing busy beside them, idle nodes took 19.9, 20.5 and 20.4 millicores before, and 9.3 and 9.4 at `a36d39e5`. A third new cluster was not running when it was measured, and its output was not kept.
+
+**Every aim for cost is missed.** We took no new profiles, so these bottlenecks are from earlier ones and from arithmetic.
+
+| miss | next bottleneck |
+|---|---|
+| full speed | [No function stands out](a-flat-profile.md), and 14 µs lie outside the protocol. A million a second would need 27 cores by stream, and 53 by library. |
+| 250 and 1,000 a second | A node takes 58 and 82 millicores, so about 50 are the beat's own wake-ups, frames and syncs, whatever the rate. |
+| 5,000 a second | The aim of 22 µs is below the cost at full speed. |
+| 100 nodes | [An event takes 2.3 frames and 1.6 wake-ups](one-forwarding-layer.md#a-hundred-processes), in the model. |
+| idle | [Sleeping and waking, and then frames.](an-idle-node.md#the-result) |
+| small posts | A sender who waits [takes nodes off the beat](beat.md#senders-that-wait), so few posts share a wake-up or a sync. |
+
 ## Do the gains hold?
 
 The new build is `4ac51421`. Five clusters ran at once, on three to eight cores each. Scenarios are those of `bench/onemachine --short --duration 6s`.
@@ -132,14 +179,14 @@ The second needs 19 µs, where the nodes alone take 20 to 26, in [a flat profile
 
 ## A zone of nine nodes
 
-`bench/onemachine --short --duration 15s zone` sends 10,000 events/s by library. It ran beside a fill of ten million monitors on the same disk, in two sittings.
+`bench/onemachine --short --duration 15s zone` sends 10,000 events/s by library. It ran beside a fill of ten million monitors on the same disk, in two sittings. A third, of `b0c57454` for 12 s, had only the fixed rates beside it.
 
 | ms | old | new |
 |---|---|---|
-| p99 after the loss | 29, 35, 20; 23, 20, 25 | 157, 165, 152; 101, 83, 75 |
-| slowest | 380, 95, 50; 839, 67, 56 | 612, **1,280**, 593; 450, 272, 689 |
+| p99 after the loss | 29, 35, 20; 23, 20, 25; 21, 23, 21 | 157, 165, 152; 101, 83, 75; 149, 200, 1,357 |
+| slowest | 380, 95, 50; 839, 67, 56; 83, 356, 84 | 612, **1,280**, 593; 450, 272, 689; 761, **2,181, 6,197** |
 
-**This is worse than the release, and one run of six missed the aim of 1 s.** Waits of 200 to 500 ms recur for about seven seconds, where the old build's mostly end at once. We did not trace them.
+**This is worse than the release, and three runs of nine missed the aim of 1 s.** In the second sitting, waits of 200 to 500 ms recurred for about seven seconds, where the old build's mostly ended at once. We did not trace them.
 
 ## A death at the peak
 
@@ -183,3 +230,95 @@ Sixty processes on seven cores got 1,500 events/s by stream, and lost one zone o
 | a cut spreads for 5 s | 2,529 | 86, 211, 102 |
 
 We did not repeat [the 1,000 simulated nodes](a-cut-that-spreads.md), or [the hour's soak](a-successor-that-waits.md#an-hour), whose figures are of `92521ebb`.
+
+## Figures that left the manual
+
+These are of earlier builds, as the manual gave them. Its other old figures are in the entries on each subject. A draft is the work that led to the commit named.
+
+### `f3fd28b1` beside the release
+
+Five nodes and the load shared all cores, in `bench/onemachine --short --duration 6s`. The runs alternated. The faults harm one node at 33,000 events/s.
+
+| scenario | figure | `5a0151f3` | `f3fd28b1` |
+|---|---|---|---|
+| `stream-full` | thousand events/s | 583, 616, 654 | 732, 837, 876 |
+| | the nodes' CPU for an event, µs | 34, 34, 32 | 25, 24, 23 |
+| `client-full` | thousand events/s | 190, 306, 305 | 341, 374, 412 |
+| | the nodes' CPU for an event, µs | 64, 51, 50 | 34, 33, 30 |
+| | largest node, MiB | 160, 178, 173 | 233, 232, 232 |
+| `kill` | the nodes' CPU for an event, µs | 185, 138, 172 | 51, 56, 48 |
+| | p99 before the fault, ms | 31, 19, 18 | 54, 56, 54 |
+| | the longest wait, ms | 138, 198, 117 | 90, 104, 108 |
+| `pause` | the same | 239, 271, 295 | 105, 106, 99 |
+| `cut` | the same | 328, 295, 245 | 120, 103, 103 |
+
+The first pair of runs lost cores to their host. The aim of a million events/s is missed. The journal has the cost [at full speed](a-flat-profile.md) and [at low rates](beat.md). [An idle node](an-idle-node.md#the-result) takes 8.5 millicores, and an event at 25 a second costs [a Go program](lending-a-ring.md#the-result) 40 µs.
+
+### Sizes of cluster
+
+The nodes share 20 cores, or 12 in the last two rows, and `rove load --live 20000` has others. Full speed is `--full-speed --via stream --calls 3`. Runs of 6 s alternated, and ratios are of medians.
+
+| nodes | figure | `bb9736ec` | `96a6cb07` | aim |
+|---|---|---|---|---|
+| 5 | full speed, thousand events/s | 193, 201, 201 | 386, 361, 346 | 3 times: missed, 1.8 |
+| 20 | the same | 440, 414, 417 | 512, 458, 461 | 2 times: missed, 1.1 |
+| 100 | the same | 104, 103, 108 | 217, 197, 211 | 3 times: missed, 2.0 |
+| 5 | largest node at full speed, MiB | 122, 125, 125 | 153, 151, 155 | 128: missed |
+| 5 | the same at 33,000/s | 91, 92, 90 | 109, 109, 108 | 128: met |
+| 5 | CPU for an event there, µs | 117, 113, 123 | 77, 73, 76 | half: missed, 0.65 |
+| 5 | p99 there, ms | 6.3, 6.2, 24 | 16, 16, 16 | 30: met |
+| 5 | a node at 250 events/s, millicores | 124, 122, 139 | 158, 130, 133 | 50: missed |
+| 5 | an idle node, millicores | 26, 30, 32 | 22, 20, 19 | 10: missed |
+
+### Sleeping monitors
+
+`go run ./bench/soak --live N --duration 12s --node-arg=--memory=M fill idle calm full full restart` ran at `26486888`. Five nodes and the load had eight cores, beside three other clusters, and the tables fitted the page cache.
+
+| | `--memory` | 100,000 asleep | 20 million | aim |
+|---|---|---|---|---|
+| full speed on random keys, thousand events/s | 1GiB | 120, 119 | 67, 60 | half: met |
+| | 128MiB | 95, 69 | 69, 65 | met |
+| CPU for an event at 3,000/s, µs | 1GiB | 706 | 705 | 1.3 times: met |
+| | 128MiB | 686 | 656 | met |
+| a start, s | | | 0.2 to 1.2 | 2: met here, but missed among 500 million |
+
+These are from a busy machine and [a draft](cold-keys-on-a-real-disk.md) of `45169144`, or of `c4c856e3` for the [bytes](compressing-parcels.md).
+
+| | figure | aim |
+|---|---|---|
+| CPU for an event beside 200 million tombstones | 1.2 times; 1.5 and 7.5 in two runs on a swamped machine | 1.1: missed |
+| p99 while erasing, in six steps of 4 s | 5 to 21 ms, against a calm 6 to 23 | 1.5 times: too noisy to tell |
+| largest node among 5 million | 122 MiB; up to 149 at full speed, and 166 during replacements | 128: met only at a steady load |
+| bytes kept for a parcel | 675, or 515 after an erasure | 350: missed |
+| bytes written for an event | 674 at 33,000/s; 7,000 to 12,000 at 3,000/s | 1,500: missed at low rates |
+
+### Waits that grow with size
+
+These rates are of `bb9736ec` or older code.
+
+| work | rate | what waits |
+|---|---|---|
+| It marks lost monitors. | at most 200,000 a second; three nodes gave 80,000 to 130,000 on 12 busy cores, and 30,000 on three | the marks, unless an event or a lookup asks for one |
+| A node compiles a rules file. | seconds for thousands of rules, and 12 to 21 s for the largest files on a shared core | new keys |
+| Many nodes write one key, with over 64 KiB of compared attributes in an event. | a round trip for each other writer | that event, whose sender is told to try again after 3.5 s |
+| A node that is new to a large key fetches the values that its rules compare. | 512 KiB a question, with up to four in flight | that key's senders, who get 503 |
+
+[Changing 100 of 3,000 rules](rules-for-existing-keys.md) raised a minute's p99 from 75, 24 and 21 ms to 123, 71 and 81 (recorded in `da12cc50`), where the aim is half as much again. Three nodes and a load of 1,000 events/s shared one busy core.
+
+### Other interfaces
+
+These are of drafts of the commits named, and unless a row says otherwise, all but the first are from busy machines.
+
+| case | build | figure |
+|---|---|---|
+| [Searching](finding-verdicts.md) 100 million verdicts on five nodes; medians of five | `946cb0e0` | 241 ms for the newest 100 violations, and 653 at worst; 117 to count all by minute |
+| `rove emit` of a million events under 1,000 rules | `5e1942c3` | 27.5 s of the nodes' CPU, where `bb9736ec` took 42.8 |
+| Listing a rare rule's verdicts there | the same | 1.0 s, against 0.4 |
+| [Closing an incident](../docs/operating/incidents.md) among a million verdicts, on three idle nodes and 32 quiet cores; medians of three | `15028627` | 0.46 s to list the 10,000 that are open, 0.53 to resolve them, and 0.41 for a token; 28 s to resolve a million |
+| `rove connect`, by its Go benchmarks | `da7981ab` | 104,000 to 159,000 Kafka records or 27,000 spans a CPU-second |
+| [A database's log](../docs/start/database.md), by `BenchmarkRows` with a million rows, on three nodes and 32 quiet cores; medians of three | `0550122b` | 62,700 rows a second in transactions of one row, and 47,700 at worst; 60,700 in a single one |
+| A library's CPU for an event at 25 and at 500 a second, with `bench/quiet`; medians of three | `af28de6d` | 482 and 43 µs in Go, 303 and 126 in Python, 191 and 89 in Node.js |
+| Java's `emit` at 20,000/s, with `clients/java/build.sh bench` | `a12c25c0` | a median of 0.8 µs, a p99 of 46, and 22 ms at worst |
+
+[Python's page](../docs/reference/python-client.md) has its own figures. At `4a15a501`, on 32 quiet cores at 50,000 events a second, Go's `Emit` took 0.9 to 1.7 µs at the median and 0.11 to 0.95 ms at p99.99, with its node up, frozen or dead (`go run ./bench/emit -for 3s`).
+The comparison with a collector has not been measured again. [The journal](figures-with-lanes-and-the-ferry.md#older-figures) has it for older code.
