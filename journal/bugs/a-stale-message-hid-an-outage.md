@@ -7,8 +7,26 @@ So ages were not cut, and answers passed that came up to 12.9 s after their trig
 
 **Cause.** A frame that waits for a link keeps waiting through its sender's pause. The starting nodes took its time, and its word that time had been steady. The sender's next message was 6 s ahead, but doubtful, so it changed nothing.
 
-**Fix.** A starting process that hears a doubtful node with a later time, which it does not take, forgets that word (`protocol/control/clock.go`). In a working cluster the next ping gives it back. Eight runs of eight then noted the outage.
+**First fix.** A starting process that heard a doubtful node with a later time forgot that word. Eight runs of eight then noted the outage. But a sender that dies between its old frame and its next still hid it.
+In the simulator an answer then passed 1 s late under `within: 2s`, in seven random streams of seven, though most voters had run between the two emits. We did not repeat that on real nodes.
 
-**What is left.** A sender that dies between its old frame and its next would still hide the outage. Taking the word only from a round trip would close that, and was not built.
+**Invariant.** A starting process gives the cluster its time as steady only on word that it knows to be fresh. One whose word may be old dates nothing before the last outage in its view.
 
-**Test.** `TestAMessageFromBeforeAPauseHidesNoOutage` (internal/protocol/control) fails without the fix.
+**Fix.** A starting voter that hears a working node asks for its time, and only an answer within 0.5 s counts (`protocol/control/clock.go`). A starting leader with word but no answer waits up to 1 s, and then notes an outage. The first fix is gone. The question is an old message, so no format changes.
+
+| option | finding |
+|---|---|
+| Every starter takes the word only from a round trip | Not built. Admission can overtake the answer, so each ordinary restart would have to wait or cut ages. |
+| Only the leader checks, with its pings | Not built. A survivor that stops between its word and the election would cost an outage. |
+| Voters ask, and every starter yields to the view's last outage | In 400 restarts of all nodes within 0.3 s, 693 of 1,600 processes cut ages, against 614 before. |
+| The same, but one that has had an answer keeps its word | 627, and 145 outages as before. Within 1 s it is 145 against 131, and 34 outages against 33. Chosen. |
+
+`TestRandomFaultsPassNoLateAnswer` passed 1,000 seeds before and after. In those, 5,602 timely answers were `overdue` before and 6,081 after, and in 653 more seeds 4,011 and 3,913. The difference over all is 4%, with a standard error of 3%, so a small cost is not ruled out.
+
+**Another late pass.** The first scenario on busy cores still passed an answer that came 13.1 s of cluster time after its trigger, under `within: 8s`. The view had noted the outage. With the new fix one passed after 12.4 s.
+Both triggers had reached the last node before its pause, and were then sent to another. We have not traced it, and it is a known issue.
+
+**What is left.** An answer can be as old as its round trip. So up to 0.5 s can go unnoticed if all of a survivor's messages take that long and it then dies. We argued that bound, and did not test it.
+If every survivor is further than 0.5 s there and back, a starting leader notes a needless outage.
+
+**Tests.** `TestALateAnswerDoesNotPassAfterADeadNodesOldFrames` (internal/verify/sim) and `TestADeadProcessesLastMessageHidesNoOutage` (internal/protocol/control) fail with the first fix alone. Those beside the second have the waking sender, and the restarts that must note no outage.
