@@ -23,6 +23,7 @@ The new build is `b0c57454`. `bench/onemachine --short --duration 6s` had all 32
 | `cut` | the same | 369, 350, 318 | 114, 100, 101 |
 
 `66dd9a01` ran these on a noisy machine, with no other build beside it. It carried 641, 722 and 614 thousand events/s by stream, and 316, 369 and 307 by library. Its slowest verdicts took 85, 104 and 109 ms after a kill, 101, 94 and 103 after a pause, and 105, 100 and 106 after a cut.
+On a quiet machine it then carried 800, 859 and 844 by stream, in turn with `b0c57454`'s 783, 797 and 841. By library it had 402, 416 and 410, against 383, 408 and 401. So those lower rates were the machine's.
 
 `baseline` (`4ca292d0`) ran after each run of `b0c57454`, with the same sizes.
 
