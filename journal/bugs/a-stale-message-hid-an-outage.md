@@ -23,8 +23,16 @@ In the simulator an answer then passed 1 s late under `within: 2s`, in seven ran
 
 `TestRandomFaultsPassNoLateAnswer` passed 1,000 seeds before and after. In those, 5,602 timely answers were `overdue` before and 6,081 after, and in 653 more seeds 4,011 and 3,913. The difference over all is 4%, with a standard error of 3%, so a small cost is not ruled out.
 
-**Another late pass.** The first scenario on busy cores still passed an answer that came 13.1 s of cluster time after its trigger, under `within: 8s`. The view had noted the outage. With the new fix one passed after 12.4 s.
-Both triggers had reached the last node before its pause, and were then sent to another. We have not traced it, and it is a known issue.
+**Another late pass, which was the test's.** The first scenario on busy cores still passed answers that came 13.1 and 12.4 s of cluster time after their triggers, under `within: 8s`. We first blamed the paused node, which both triggers had reached.
+But the sender, a Python script with 1,200 threads, worked out `Rove-Age` before it connected, and up to 20 s passed until a post had left. A post's time on its way is [no part of its age](../../docs/concepts/promises.md#time).
+Those two runs kept no record of their tries, so we ran it again with a log of each try and each stamp.
+
+| the script works out the age | runs | answers that passed over 0.25 s late | the most that a trigger was dated late |
+|---|---|---|---|
+| before it connects | 12 | 18, by up to 4.7 s | 18.3 s, and never 0.2 s more than its post had waited in the script |
+| once it has connected, and sends at once | 8 | 0 | 0.33 s |
+
+Each of the 18 had a trigger that was dated late by more than that, from a post that had waited in the script. The 0.33 s was [a bug of its own](a-slow-start-lengthened-an-outage.md).
 
 **What is left.** An answer can be as old as its round trip. So up to 0.5 s can go unnoticed if all of a survivor's messages take that long and it then dies. We argued that bound, and did not test it.
 If every survivor is further than 0.5 s there and back, a starting leader notes a needless outage.

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 func (s *stage) lateAnswerPassed() error {
@@ -35,6 +36,32 @@ func TestALateAnswerDoesNotPassThoughAllNodesRestartBeforeItsTriggerComes(t *tes
 			s.restartAll(nil, false)
 		}
 		s.ack(s.home, askEvent, answerEvent)
+		return s.lateAnswerPassed()
+	})
+}
+
+// Both events stay with their sender through an outage that begins after them.
+func TestALateAnswerDoesNotPassAfterASlowStart(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, slow bool) error {
+		s := raceStage(t)
+		s.Run(10 * time.Second)
+		s.emit(askEvent, 0)
+		s.Run(raceWithin + time.Second)
+		s.emit(answerEvent, 0)
+		s.Run(time.Second)
+		for _, n := range s.Nodes {
+			if n.Kill(); slow {
+				n.Recovery = 3 * time.Second
+			}
+			s.After(time.Minute, n.Start)
+		}
+		s.Run(time.Minute)
+		s.await(time.Minute, "the cluster is healthy", s.Healthy)
+		s.ack(s.home, askEvent, answerEvent)
+		if slow {
+			known.Bug(t, s.lateAnswerPassed(), "has passed")
+			return nil
+		}
 		return s.lateAnswerPassed()
 	})
 }
