@@ -10,4 +10,6 @@ That length is taken off the age of a trigger that comes after the outage. We di
 
 **Why no test saw it.** A simulated node started in no time.
 
+**Fix.** It reads the wall clock first.
+
 **Test.** `TestALateAnswerDoesNotPassAfterASlowStart` (internal/verify/sim).

@@ -109,11 +109,11 @@ func (c *Core) forgetClock() {
 }
 
 // savedClock needs the wall clock's time at cluster time 0, which an earlier release did not write.
-func (d *nodeDisk) savedClock(wall func() time.Time) control.SavedClock {
+func (d *nodeDisk) savedClock(wall time.Time) control.SavedClock {
 	r := codec.NewReader(d.saved(recordClock))
 	at := peerproto.ReadTime(&r)
 	if r.Len() == 0 {
 		return control.SavedClock{}
 	}
-	return control.SavedClock{At: at, Unbroken: wall().Sub(time.Unix(0, int64(r.Fixed64())))}
+	return control.SavedClock{At: at, Unbroken: wall.Sub(time.Unix(0, int64(r.Fixed64())))}
 }

@@ -9,7 +9,6 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 func (s *stage) lateAnswerPassed() error {
@@ -58,10 +57,6 @@ func TestALateAnswerDoesNotPassAfterASlowStart(t *testing.T) {
 		s.Run(time.Minute)
 		s.await(time.Minute, "the cluster is healthy", s.Healthy)
 		s.ack(s.home, askEvent, answerEvent)
-		if slow {
-			known.Bug(t, s.lateAnswerPassed(), "has passed")
-			return nil
-		}
 		return s.lateAnswerPassed()
 	})
 }
