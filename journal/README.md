@@ -347,6 +347,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [new-seeds](new-seeds.md) | Runs on new seeds. | history |
 | [the-promises-of-the-fourth-release](the-promises-of-the-fourth-release.md) | The promises of the fourth release, checked from outside. | history |
 | [the-promises-of-format-6](the-promises-of-format-6.md) | The promises of format 6, checked against a record of real nodes under faults. | history |
+| [the-last-checks-of-format-6](the-last-checks-of-format-6.md) | The scripts of earlier bugs, new seeds, upgrades and the README, on the final code of format 6. | history |
 | [two-hours-with-expiry](two-hours-with-expiry.md) | Two hours with expiry and churn. | history |
 | [an-hour-of-restores](an-hour-of-restores.md) | An hour of backups, restores and recoveries under load, checked from outside. | history |
 | [last-attempts-at-the-clients](last-attempts-at-the-clients.md) | Attempts at the clients' needless doubts, waits and losses at exit, none of which was kept. | history |
