@@ -10,6 +10,6 @@ That length is taken off the age of a trigger that comes after the outage. We di
 
 **Why no test saw it.** A simulated node started in no time.
 
-**Fix.** It reads the wall clock first.
+**Fix.** It reads the wall clock first. In eight more runs on real nodes, on less busy cores, the length was at most 0.08 s too long.
 
 **Test.** `TestALateAnswerDoesNotPassAfterASlowStart` (internal/verify/sim).
