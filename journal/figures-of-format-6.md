@@ -202,6 +202,8 @@ The second needs 19 µs, where the nodes alone take 20 to 26, in [a flat profile
 
 So the cluster fails over in time. We suspect [the loans of rings](lending-a-ring.md), which the release lacks, since quiet programs lend and 30 busier ones suffer less. There is no test yet.
 
+A last sitting, on a quiet machine that ran nothing else, did not show the long waits. `3a8c4ed4` took 98, 89, 104, 92 and 91 ms, and the same without the last change to loans 101, 101, 85, 99 and 87. So they may need other work beside them, and their cause is not known.
+
 ## A death at the peak
 
 The new build is `a36d39e5`. Five nodes held 2 million sleeping monitors, and their capacity was measured for a minute in posts of 25. On fresh copies of the disks they then got a share of it, and a node that got no events was harmed. `nft` made the cuts.

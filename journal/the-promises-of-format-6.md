@@ -121,6 +121,19 @@ Timeouts of `141e903e` were at most 1.0 s late when calm, 5.9 s after a planned 
 - Needless `unsure` near a long fault, a lost disk or several faults, since a sender may then have been unheard.
 - When a killed process's events were acknowledged. It wants them by the end of the run.
 
+## The last run
+
+`66dd9a01` got 17 runs with 417 faults, 584,217 events and 1,160,551 verdicts, on ten cores that the simulator also used. Only the fix of [a slow start](bugs/a-slow-start-lengthened-an-outage.md) came after it.
+Thirty of the 33 promises held. No acknowledged event was lost, no order was misjudged, and no late answer passed. The run was not repeated.
+
+| promise | what broke it |
+|---|---|
+| 11, a timely answer counts | One answer was `overdue` though it was acknowledged in time. A node that was stopping for a restart had refused events in its past, which were stored elsewhere only around the deadline. We did not trace it further. |
+| 12, prompt timeouts | It is the known wait after a planned restart, of up to 6.1 s. |
+| 21, counts agree | One count by rule was 1,958, where at least 1,961 had been final 1.2 s before. That run's cores were mostly full. |
+
+The checker found 76 of the 78 planted errors in this record. It missed a late timeout and a slow answer of a well node. It does not time those while the cores are full, which may be why, so this run says little about waits.
+
 ## Leads
 
 - Seven killed processes and one living one got a `*` verdict although all their events were checked. In like cases that we read, the process's node had been away for 7 s or more, or a recovery had marked it. The manual allows that, but nothing takes the mark back.
