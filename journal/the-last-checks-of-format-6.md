@@ -5,9 +5,9 @@ A checker who wrote none of the code ran these on `66dd9a01`, on one 32-core mac
 | check | result |
 |---|---|
 | The 402 scripts of earlier bugs, once each, on four cores | 376 held. None of the other 26 shows a regression in a verdict, or a loss. |
-| `TestRandomFaults`, new seeds | 6,000 of the planned 30,000 had run when this was written, from 9200000, and none failed. Another 10,000, from 9100000, passed on `b0c57454`, before the last fixes to the clock and the trace log. |
+| `TestRandomFaults`, new seeds | 14,000 of the planned 30,000 had run when this was written, from 9200000, and none failed. Another 10,000, from 9100000, passed on `b0c57454`, before the last fixes to the clock and the trace log. |
 | An upgrade from each of the five releases | CI's stage `upgrades` passed for all five on `b0c57454`. This entry has no run of that stage on `66dd9a01`. |
-| The README, in a fresh clone | The demo kept all 14 of its promises, with 2,785 verdicts. Its p99.99 of `Emit` was 3.4 ms on two cores, which misses the limit of 1 ms. The first rule gave `violated` and its explanation. `.ci/quick` passed in 5 min 12 s on two cores, with 28 of its 57 results from the test cache. |
+| The README, in a fresh clone | The demo kept all 14 of its promises, with 2,785 verdicts. Its p99.99 of `Emit` was 3.4 ms on two cores, which misses the limit of 1 ms. The first rule gave `violated` and its explanation. `.ci/quick` passed in 5 min 12 s on two cores, with 28 of its 57 results from the test cache. With an empty build cache it passed in 5 min 13 s on four cores of a busy machine. |
 
 ## The scripts that did not hold
 
