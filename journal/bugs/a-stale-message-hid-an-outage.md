@@ -34,6 +34,9 @@ Those two runs kept no record of their tries, so we ran it again with a log of e
 
 Each of the 18 had a trigger that was dated late by more than that, from a post that had waited in the script. The 0.33 s was [a bug of its own](a-slow-start-lengthened-an-outage.md).
 
+**Founding.** The first version also asked in a cluster with no rules, where no outage is noted. Three fault tests then failed, which the known issues name. They pass again now that nobody asks there.
+They have no outage, so the questions probably only changed their random draws. That would mean that they miss their bounds under some draws, and we did not trace how.
+
 **What is left.** An answer can be as old as its round trip. So up to 0.5 s can go unnoticed if all of a survivor's messages take that long and it then dies. We argued that bound, and did not test it.
 If every survivor is further than 0.5 s there and back, a starting leader notes a needless outage.
 
