@@ -27,7 +27,7 @@ func (c *FinalizeCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	if advice := upgradeAdvice(&state); advice != "" {
-		return fmt.Errorf("nothing was changed. %s", advice)
+		return fmt.Errorf("the upgrade was not finalized. %s", advice)
 	}
 	out.Notef("The cluster works in format %d, the newest that its nodes have.", state.Format)
 	return nil
@@ -35,21 +35,25 @@ func (c *FinalizeCmd) Run(ctx context.Context, out *Output) error {
 
 // upgradeAdvice says how far an upgrade has got, or is "" if none is under way.
 func upgradeAdvice(state *schema.Cluster) string {
+	isUp := func(n schema.Node) bool { return n.State == "up" || n.State == "leaving" }
+	newest := state.Format
+	for _, n := range state.Nodes {
+		if isUp(n) {
+			newest = max(newest, n.Format)
+		}
+	}
 	var behind []string
-	ahead := false
 	for _, n := range state.Nodes {
 		switch {
-		case n.Awaited && n.Format <= state.Format:
+		case n.Format >= newest:
+		case n.Awaited:
 			behind = append(behind, n.ID+" (down)")
-		case n.State != "up" && n.State != "leaving":
-		case n.Format > state.Format:
-			ahead = true
-		default:
+		case isUp(n):
 			behind = append(behind, n.ID)
 		}
 	}
 	switch {
-	case !ahead:
+	case newest == state.Format:
 		return ""
 	case len(behind) > 0:
 		return fmt.Sprintf("An upgrade is under way, and these nodes still run the older release: %s.", strings.Join(behind, ", "))

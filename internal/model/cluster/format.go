@@ -10,11 +10,15 @@ import (
 // if View.Format has reached it, and is read always. So nodes of two releases work together, and can go back.
 const (
 	// Format is the newest that this program can work in.
-	Format = 6
-	// OldestFormat is the oldest. Disks of earlier ones are migrated when the whole cluster has stopped.
-	OldestFormat = Format - 1
+	Format = 7
+	// PreviousFormat is the newest of the release before, which is the only one that this program works beside.
+	PreviousFormat = Format - 1
+	// OldestFormat is the oldest, since a cluster of the release before may still have it. Disks of earlier ones are migrated when the whole cluster has stopped.
+	OldestFormat = 5
 	// SixthFormat is the first that release 5a0151f3 can't work in.
 	SixthFormat = 6
+	// SeventhFormat is the first that release 13add524 can't work in.
+	SeventhFormat = 7
 )
 
 // ErrMissedUpgrade says that a peer has gone on to a format which this program lacks.

@@ -13,7 +13,6 @@ import (
 
 	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/migrate"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/server/httpapi"
 	"rove.example/rove/internal/server/transport"
@@ -72,7 +71,7 @@ func (m *migration) greeted(g transport.Greeting) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	peer, _ := protostruct.Read[introduction](g.About) // a malformed one says nothing
-	if !m.self.Migrated && g.OldestFormat >= cluster.OldestFormat {
+	if !m.self.Migrated {
 		m.met[g.Addr] = meeting{peer, time.Now()}
 	}
 }

@@ -304,8 +304,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 	n.peers, err = transport.Listen(transport.Config{
 		Listen: listen, Advertise: cfg.Advertise, Keys: n.secrets.ClusterKeys(), Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
 		BulkBytes: peerproto.BulkBytes, Ceiling: ceiling, Format: uint64(n.store.Format()), About: n.introduce, Greeted: n.migration.greeted,
-		AnswerUnfinalized: n.answerUnfinalized,
-		Unreachable:       func(addr string) { n.poller.Post(func() { n.core.Enter().Control().Unreachable(addr) }) },
+		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Enter().Control().Unreachable(addr) }) },
 	})
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

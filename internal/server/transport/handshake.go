@@ -39,9 +39,8 @@ type hello struct {
 
 // Greeting is what a peer has said of itself, after proving that it has a cluster key.
 type Greeting struct {
-	Addr         string
-	OldestFormat uint64 // that it can still work in
-	About        []byte
+	Addr  string
+	About []byte
 }
 
 // handshake makes a link of conn, or closes it. dialled is "" for a connection that was accepted.
@@ -64,8 +63,7 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		return nil, err
 	}
 	keys := t.keys.Load()
-	hearsOut := dialled == "" && t.hearsOut()
-	theirs, err := exchangePreambles(s, t.formats(), keys != nil, hearsOut)
+	theirs, err := exchangePreambles(s, t.formats(), keys != nil)
 	if err != nil {
 		return nil, err
 	}
@@ -90,12 +88,8 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		// A dial to a free port of this machine can be given that very port as its own.
 		return nil, errors.New("the connection met itself")
 	}
-	if err := t.formats().check(theirs); err != nil && hearsOut {
-		t.hearOut(stream, l.remote.addr)
-		return nil, err
-	}
 	if t.config.Greeted != nil && l.remote.incarnation != t.incarnation {
-		t.config.Greeted(Greeting{l.remote.addr, theirs.oldest, l.remote.about})
+		t.config.Greeted(Greeting{l.remote.addr, l.remote.about})
 	}
 	if dialled == probeName || l.remote.dialled == probeName {
 		return nil, io.EOF
@@ -116,22 +110,12 @@ func (t *Transport) Probe(ctx context.Context, addr string) {
 	}
 }
 
-// exchangePreambles speaks second if it is to let a caller go on that will be heard out.
-func exchangePreambles(conn io.ReadWriter, own formats, keyed, hearsOut bool) (theirs formats, _ error) {
-	got := make([]byte, len(magic)+2)
-	unread := got
-	if hearsOut {
-		if _, err := io.ReadFull(conn, got); err != nil {
-			return theirs, err
-		}
-		if unread = nil; formatsOf(got[len(magic)]).newest == unfinalized {
-			own = formats{unfinalized, unfinalized}
-		}
-	}
+func exchangePreambles(conn io.ReadWriter, own formats, keyed bool) (theirs formats, _ error) {
 	if _, err := conn.Write(codec.Bool(append([]byte(magic), own.version()), keyed)); err != nil {
 		return theirs, err
 	}
-	if _, err := io.ReadFull(conn, unread); err != nil {
+	got := make([]byte, len(magic)+2)
+	if _, err := io.ReadFull(conn, got); err != nil {
 		return theirs, err
 	}
 	r := codec.NewReader(got)

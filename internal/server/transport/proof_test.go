@@ -32,8 +32,8 @@ func shakeHands(t *testing.T, key string, carry func(dialler, acceptor net.Conn)
 	defer dialler.Close()
 	defer acceptor.Close()
 	wg.Go(func() {
-		_, first := exchangePreambles(dialler, formatsOf(version), true, false)
-		if _, second := exchangePreambles(acceptor, formatsOf(version), true, false); first == nil && second == nil {
+		_, first := exchangePreambles(dialler, formatsOf(version), true)
+		if _, second := exchangePreambles(acceptor, formatsOf(version), true); first == nil && second == nil {
 			carry(dialler, acceptor)
 		}
 	})

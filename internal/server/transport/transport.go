@@ -63,8 +63,6 @@ type Config struct {
 	Unreachable func(addr string)
 	// Format is that of the node's disk: see UseFormat.
 	Format uint64
-	// AnswerUnfinalized, if set, gets nil and then each frame of a caller of release 5a0151f3 that UseFormat has shut out. It returns a frame for it, or nil.
-	AnswerUnfinalized func(ctx context.Context, frame []byte) []byte
 	// About, if set, returns a few bytes that each handshake tells the other end, which gives them to its Greeted.
 	About   func() []byte
 	Greeted func(Greeting)

@@ -13,21 +13,18 @@ const (
 	finalized = 100
 )
 
-// formats are those that a node can work in.
+// formats are those that a node can share with a peer. Two that share one also share any older one that their cluster still has.
 type formats struct{ oldest, newest uint64 }
 
 func formatsOf(version byte) formats {
 	if version > finalized {
 		return formats{uint64(version - finalized), uint64(version - finalized)}
 	}
-	if version >= cluster.OldestFormat {
-		return formats{uint64(version - 1), uint64(version)}
-	}
-	return formats{uint64(version), uint64(version)}
+	return formats{uint64(max(version, 1) - 1), uint64(version)}
 }
 
 func (f formats) version() byte {
-	if f.oldest > cluster.OldestFormat {
+	if f.oldest > cluster.PreviousFormat {
 		return version + finalized
 	}
 	return version
@@ -38,7 +35,7 @@ func (f formats) check(theirs formats) error {
 	switch {
 	case max(f.oldest, theirs.oldest) <= min(f.newest, theirs.newest):
 		return nil
-	case theirs.newest == cluster.OldestFormat:
+	case theirs.newest == cluster.PreviousFormat:
 		return mismatchError(speaks + ": the upgrade was finalized, so start that node with this release")
 	case theirs.newest == cluster.Format+1:
 		return fmt.Errorf("%w: %w", mismatchError(speaks), cluster.ErrMissedUpgrade)
@@ -47,7 +44,7 @@ func (f formats) check(theirs formats) error {
 }
 
 func (t *Transport) formats() formats {
-	return formats{max(t.format.Load(), cluster.OldestFormat), cluster.Format}
+	return formats{max(t.format.Load(), cluster.PreviousFormat), cluster.Format}
 }
 
 // UseFormat shuts out the peers that can't work in a format, or in a later one.

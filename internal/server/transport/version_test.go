@@ -18,7 +18,7 @@ func TestAFinalizedUpgradeShutsOutOnlyTheOlderRelease(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { conn.Close() })
-		fmt.Fprintf(conn, "%s%c\x00", magic, cluster.OldestFormat)
+		fmt.Fprintf(conn, "%s%c\x00", magic, cluster.PreviousFormat)
 		_ = writeHello(conn, hello{incarnation: 1, addr: "old", dialled: "alias"}) // it may have been refused already
 		_ = conn.SetDeadline(time.Now().Add(patience))
 		return conn

@@ -25,7 +25,7 @@ import (
 )
 
 func TestEveryFixtureOpens(t *testing.T) {
-	const lastRelease = "5a0151f3"
+	const lastRelease = "13add524"
 	fixtures, err := os.ReadDir("testdata")
 	must(t, err)
 	for _, fixture := range fixtures {
@@ -172,7 +172,7 @@ func (f fleet) checkRestart(c contents) {
 	must(f.T, f.WaitHealthy(f.Context()))
 	for _, n := range f.Nodes {
 		format, err := os.ReadFile(filepath.Join(n.Dir, "store", "FORMAT"))
-		if want := fmt.Sprintf("rove store %d\n", cluster.OldestFormat); string(format) != want {
+		if want := fmt.Sprintf("rove store %d\n", max(c.Format, cluster.OldestFormat)); string(format) != want {
 			f.Errorf("%s is marked %q, want %q (%v)", n.Name, format, want, err)
 		}
 	}

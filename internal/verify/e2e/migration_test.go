@@ -5,17 +5,20 @@ import (
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/tools/local"
 )
 
-// newMigration is newUpgrade, for the releases whose upgrade takes a stop.
+// newMigration is newUpgrade, for the releases whose disks are rewritten.
 func newMigration(t *testing.T) *upgrade {
 	u := newUpgrade(t)
-	if u.mixes() {
-		t.Skip("that release is upgraded with no stop")
+	if !u.migrates() {
+		t.Skip("that release's disks are read as they are")
 	}
 	return u
 }
+
+func (u *upgrade) migrates() bool { return u.describeCluster().Format < cluster.OldestFormat }
 
 // startWaiting stops all nodes, and starts some with the new binary.
 func (u *upgrade) startWaiting(nodes ...*local.Node) {

@@ -18,9 +18,6 @@ import (
 	"rove.example/rove/internal/verify/load"
 )
 
-// dismissed is what a node of 5a0151f3 says as it ends, once it has dialled a finalized one.
-const dismissed = "reads formats up to 5: upgrade it"
-
 // roll restarts nodes in turn with a binary.
 func (u *upgrade) roll(binary string, nodes ...*local.Node) {
 	u.install(binary)
@@ -50,29 +47,31 @@ func (u *upgrade) wantFormatAt(want int, nodes []*local.Node) {
 	}
 }
 
-// startMixing starts a cluster of the older of two adjacent releases, and returns both binaries and its format.
+// startMixing starts a cluster of the older of two adjacent releases, and returns both binaries, its format and the newer one's.
 // They are the released binary and this code, or else this code and an imitation of the next release.
-func startMixing(t *testing.T) (u *upgrade, this, next string, format int) {
+func startMixing(t *testing.T) (u *upgrade, this, next string, format, newFormat int) {
 	if *releasedBinary != "" {
 		if u = newUpgrade(t); !u.mixes() {
-			t.Skip("that release works beside no other")
+			t.Skip("that release does not work beside this one")
 		}
-		return u, u.binary, u.next, cluster.OldestFormat
+		return u, u.binary, u.next, int(u.describeCluster().Format), cluster.Format
 	}
 	u = &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
 	next = u.buildNextRelease()
 	u.start(u.binary)
-	return u, u.binary, next, cluster.Format
+	return u, u.binary, next, cluster.Format, cluster.Format + 1
 }
 
-func (u *upgrade) mixes() bool {
+func (u *upgrade) describeCluster() schema.Cluster {
 	state, err := u.Nodes[0].Client().Cluster(u.Context())
 	u.must(err)
-	return state.Format >= cluster.OldestFormat
+	return state
 }
 
+func (u *upgrade) mixes() bool { return u.describeCluster().Nodes[0].Format >= cluster.PreviousFormat }
+
 func TestFinalizingWaitsForAnOlderNodeThatIsExpectedBack(t *testing.T) {
-	u, this, next, format := startMixing(t)
+	u, this, next, format, newFormat := startMixing(t)
 	u.roll(next, u.Nodes[:4]...)
 	last := u.Nodes[4]
 	u.must(last.StopForRestart(u.Context()))
@@ -89,11 +88,11 @@ func TestFinalizingWaitsForAnOlderNodeThatIsExpectedBack(t *testing.T) {
 
 	u.must(last.StopForRestart(u.Context()))
 	u.run(0, "", "node", "remove", last.Name)
-	u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", format+1))
+	u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", newFormat))
 }
 
 func TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized(t *testing.T) {
-	u, this, next, format := startMixing(t)
+	u, this, next, format, newFormat := startMixing(t)
 	loader, output := u.background("load", "--rate=500", "--live=500", "--processes=10", "--warmup=0s", "--duration=30s", "--settle=60s")
 
 	u.roll(next, u.Nodes[:3]...)
@@ -103,7 +102,7 @@ func TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized(t *testing.T) {
 	u.roll(this, u.Nodes...)
 	u.roll(next, u.Nodes...)
 	u.run(0, "", "upgrade", "finalize")
-	u.wantFormat(format + 1)
+	u.wantFormat(newFormat)
 	u.roll(next, u.Nodes[0])
 	u.run(0, "", "load", "--rate=500", "--live=500", "--processes=10", "--warmup=0s", "--duration=2s", "--settle=60s") // in case the first has ended by now
 
@@ -130,7 +129,7 @@ func TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized(t *testing.T) {
 }
 
 func TestFinalizingShutsOutAnOlderNodeThatMissedIt(t *testing.T) {
-	u, this, next, format := startMixing(t)
+	u, this, next, _, newFormat := startMixing(t)
 	u.run(0, dutyRules, "rules", "put", "-")
 	u.roll(next, u.Nodes...)
 	u.install(this)
@@ -138,8 +137,8 @@ func TestFinalizingShutsOutAnOlderNodeThatMissedIt(t *testing.T) {
 	u.must(err)
 	u.must(guest.Signal(syscall.SIGSTOP))
 	u.eventually("it is down", func() bool { return u.describe(u.Nodes[0], guest).State == "down" })
-	u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", format+1))
-	u.wantFormatAt(format+1, u.Nodes[:5])
+	u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", newFormat))
+	u.wantFormatAt(newFormat, u.Nodes[:5])
 	u.must(guest.Signal(syscall.SIGCONT))
 	if _, err := guest.Client().Post(u.Context(), []byte(histories("P", 1))); err == nil {
 		t.Error("it has acknowledged events under its old view")
@@ -149,7 +148,7 @@ func TestFinalizingShutsOutAnOlderNodeThatMissedIt(t *testing.T) {
 }
 
 func TestNodesOnEitherSideOfAFinalizedUpgradeRefuseEachOther(t *testing.T) {
-	u, this, next, format := startMixing(t)
+	u, this, next, _, newFormat := startMixing(t)
 	u.run(0, dutyRules, "rules", "put", "-")
 	finalized, late := u.Nodes[:4], u.Nodes[4]
 	u.restartWith(next)
@@ -158,7 +157,7 @@ func TestNodesOnEitherSideOfAFinalizedUpgradeRefuseEachOther(t *testing.T) {
 	u.restartWith(next, u.Nodes...)
 	u.must(u.WaitHealthy(u.Context()))
 	u.run(0, "", "upgrade", "finalize")
-	u.wantFormat(format + 1)
+	u.wantFormat(newFormat)
 
 	u.install(this)
 	late.Kill()
@@ -167,19 +166,19 @@ func TestNodesOnEitherSideOfAFinalizedUpgradeRefuseEachOther(t *testing.T) {
 	u.must(late.Start())
 	u.eventually("the old node tells its callers", func() bool {
 		_, err := late.Client().Cluster(u.Context())
-		return err != nil && strings.Contains(err.Error(), "upgrade it") || *releasedBinary != "" && u.logs(late, dismissed)()
+		return err != nil && strings.Contains(err.Error(), "upgrade it")
 	})
 	u.run(0, dutyRules+"# a change needs a leader\n", "rules", "put", "--url", finalized[0].URL, "-")
-	u.wantFormatAt(format+1, finalized)
+	u.wantFormatAt(newFormat, finalized)
 
 	u.install(next)
 	late.Kill()
 	u.must(late.Start())
-	u.wantFormat(format + 1)
+	u.wantFormat(newFormat)
 }
 
 func TestOldDisksFormNoSecondClusterBesideAFinalizedOne(t *testing.T) {
-	u, this, next, format := startMixing(t)
+	u, this, next, _, newFormat := startMixing(t)
 	u.run(0, dutyRules, "rules", "put", "-")
 	u.restartWith(next)
 	disks, old := t.TempDir(), u.Nodes[:4]
@@ -189,7 +188,7 @@ func TestOldDisksFormNoSecondClusterBesideAFinalizedOne(t *testing.T) {
 	u.restartWith(next, u.Nodes...)
 	u.must(u.WaitHealthy(u.Context()))
 	u.run(0, "", "upgrade", "finalize")
-	u.wantFormat(format + 1)
+	u.wantFormat(newFormat)
 
 	u.install(this)
 	for _, n := range old {
@@ -204,16 +203,6 @@ func TestOldDisksFormNoSecondClusterBesideAFinalizedOne(t *testing.T) {
 	defer cancel()
 	if old[0].WaitReady(ctx) == nil {
 		t.Fatal("the old disks take events")
-	}
-	if *releasedBinary != "" { // 5a0151f3 would vote beside a member that refuses it, so it is ended
-		for _, n := range old {
-			u.eventually("the old node asks to be upgraded", u.logs(n, dismissed))
-		}
-		u.restartWith(next, u.Nodes...)
-		u.eventually("the upgraded disks are known to be old", func() bool {
-			return slices.ContainsFunc(u.Nodes, func(n *local.Node) bool { return u.logs(n, "has come back with another disk")() })
-		})
-		return
 	}
 	if err := old[0].Client().Ready(u.Context()); err == nil || !strings.Contains(err.Error(), "has missed an upgrade") {
 		t.Errorf("a node with an old disk says %v", err)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -15,13 +16,17 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/load"
 )
 
-var releasedBinary = flag.String("released-binary", "", "the rove of an earlier release, for the tests of upgrading")
+var (
+	releasedBinary = flag.String("released-binary", "", "the rove of an earlier release, for the tests of upgrading")
+	foundingBinary = flag.String("founding-binary", "", "that of the release before it, to start from an upgrade that was not finalized")
+)
 
 // upgrade is a cluster of the released binary, whose user runs that binary too.
 type upgrade struct {
@@ -36,7 +41,14 @@ func newUpgrade(t *testing.T) *upgrade {
 	}
 	u := &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
 	u.next, u.binary = u.binary, *releasedBinary
-	u.start(u.binary)
+	u.start(cmp.Or(*foundingBinary, u.binary))
+	if *foundingBinary != "" {
+		u.restartWith(u.binary, u.Nodes...)
+		u.must(u.WaitHealthy(u.Context()))
+		u.eventually("every node has the released binary", func() bool {
+			return !slices.ContainsFunc(u.describeCluster().Nodes, func(n schema.Node) bool { return n.Format < cluster.PreviousFormat })
+		})
+	}
 	return u
 }
 
@@ -132,7 +144,11 @@ func TestUpgradeUnderLoad(t *testing.T) {
 }
 
 func TestReleasesDoNotMix(t *testing.T) {
-	u := newMigration(t)
+	u := newUpgrade(t)
+	if u.mixes() {
+		t.Skip("that release is upgraded with no stop")
+	}
+	migrates := u.migrates()
 	old, upgraded := u.Nodes[0], u.Nodes[4]
 	upgraded.Kill()
 	u.install(u.next)
@@ -155,10 +171,15 @@ func TestReleasesDoNotMix(t *testing.T) {
 		u.must(n.Start())
 	}
 	u.must(u.WaitHealthy(u.Context()))
+	refusal := `says "rove store in next\n", but this version of rove reads only`
+	if !migrates {
+		refusal = fmt.Sprintf(`says "rove store %d\n", but this version of rove reads only`, cluster.Format)
+		u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", cluster.Format))
+		u.wantFormat(cluster.Format)
+	}
 	upgraded.Kill()
 	seeds := strings.Join([]string{old.PeerAddr, u.Nodes[1].PeerAddr, upgraded.PeerAddr}, ",")
-	u.contains(u.run(2, "", "node", "--id", upgraded.Name, "--data", upgraded.Dir, "--listen", upgraded.PeerAddr, "--http", upgraded.HTTPAddr, "--seeds", seeds),
-		`says "rove store in next\n", but this version of rove reads only`)
+	u.contains(u.run(2, "", "node", "--id", upgraded.Name, "--data", upgraded.Dir, "--listen", upgraded.PeerAddr, "--http", upgraded.HTTPAddr, "--seeds", seeds), refusal)
 }
 
 // Earlier releases listed their monitors by name, so each member builds a new index.
