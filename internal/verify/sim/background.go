@@ -13,17 +13,17 @@ type background struct {
 }
 
 // Late implements host.Background.
-func (b background) Late() bool { return b.node.world.chance(b.node.world.LateIterations) }
+func (b background) Late() bool { return b.node.luck.turns.chance(b.node.world.LateIterations) }
 
 // Run implements host.Background. A few jobs outlast their senders' patience.
 func (b background) Run(work func(goOn func() bool), done func()) {
 	n, w := b.node, b.node.world
-	longest := pick(w.Rand, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond)
-	if w.chance(0.01) {
+	longest := pick(n.luck.turns.Rand, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond)
+	if n.luck.turns.chance(0.01) {
 		longest = clientTimeout
 	}
 	w.Notef("%s folds in the background", n.Name)
-	w.After(w.Between(0, longest), func() {
+	w.After(n.luck.turns.between(0, longest), func() {
 		if n.Core == b.core {
 			work(func() bool { return true })
 			n.input(done)
@@ -36,7 +36,7 @@ func (n *Node) aside(work, done func()) {
 	w, process := n.world, n.Core
 	var takes time.Duration
 	if w.LateIterations > 0 {
-		takes = w.Between(0, 500*time.Millisecond)
+		takes = n.luck.turns.between(0, 500*time.Millisecond)
 	}
 	w.After(takes, func() {
 		if n.Core == process {

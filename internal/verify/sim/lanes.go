@@ -20,15 +20,15 @@ func (n *Node) openLanes() (lanes []core.Lane) {
 	n.runner, n.spread = &runner{node: n}, false
 	var disks []laneDisk
 	if w.Lanes > 1 {
-		disks = make([]laneDisk, 1+w.Rand.IntN(w.Lanes))
+		disks = make([]laneDisk, 1+n.luck.starts.IntN(w.Lanes))
 		w.Notef("%s has %d lanes", n.Name, len(disks))
 	}
 	if w.Files {
-		n.disk.store = openFiles(n.Disk, len(disks), w.newRand())
+		n.disk.store = openFiles(n.Disk, len(disks), n.luck.starts.fork())
 	}
 	for i := range disks {
 		disks[i] = laneDisk{memDisk: n.disk, all: disks}
-		lanes = append(lanes, core.Lane{Disk: n.disk.withFiles(&disks[i], i), Rand: w.newRand()})
+		lanes = append(lanes, core.Lane{Disk: n.disk.withFiles(&disks[i], i), Rand: n.luck.starts.fork()})
 	}
 	return lanes
 }
@@ -51,7 +51,7 @@ func (d *laneDisk) Fetched() (ended []disk.Read) {
 }
 
 func (n *Node) reviewLanes() {
-	if w := n.world; w.Lanes > 1 && !w.KeepsLanes && w.chance(switchChance) {
+	if w := n.world; w.Lanes > 1 && !w.KeepsLanes && n.luck.turns.chance(switchChance) {
 		n.spread = n.Core.Spread(!n.spread)
 	}
 }
@@ -66,7 +66,7 @@ type runner struct {
 func (r *runner) Start(_ int, turn func()) {
 	n, w := r.node, r.node.world
 	r.turns = append(r.turns, &turn)
-	w.After(w.Between(0, pick(w.Rand, 20*time.Microsecond, 200*time.Microsecond, w.LongestTurn)), func() {
+	w.After(n.luck.turns.between(0, pick(n.luck.turns.Rand, 20*time.Microsecond, 200*time.Microsecond, w.LongestTurn)), func() {
 		if n.runner != r {
 			return
 		}
@@ -81,7 +81,7 @@ func (r *runner) Start(_ int, turn func()) {
 
 // Wait implements core.Runner.
 func (r *runner) Wait() {
-	for _, turn := range shuffled(r.node.world.Rand, r.turns) {
+	for _, turn := range shuffled(r.node.luck.turns.Rand, r.turns) {
 		(*turn)()
 	}
 	r.turns = nil

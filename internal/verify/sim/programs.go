@@ -200,7 +200,7 @@ func (p *Programs) start(beside *flow) *flow {
 	} else {
 		p.processes++
 		f.process = &process{Writer: w.NewWriter(fmt.Sprint("p", p.processes), w.AnyReady())}
-		f.process.Forgets = pick(w.Rand, 0, 0.5, 1)
+		f.process.Forgets = pick(w.clients.Rand, 0, 0.5, 1)
 		if p.hasSenders {
 			f.process.sender = w.NewSender(f.process.Name, w.AnyReady())
 			p.senders = append(p.senders, f.process.sender)
@@ -212,8 +212,8 @@ func (p *Programs) start(beside *flow) *flow {
 }
 
 func (p *Programs) step() {
-	w, f := p.world, pick(p.world.Rand, p.flows...)
-	action := pick(w.Rand, "emit", "emit", "call", "write", "end", "read", "read", "read", "publish", "consume", "spill", "move", "misbehave")
+	w, f := p.world, pick(p.world.clients.Rand, p.flows...)
+	action := pick(w.clients.Rand, "emit", "emit", "call", "write", "end", "read", "read", "read", "publish", "consume", "spill", "move", "misbehave")
 	if !p.unruly && len(f.in) > 0 && action != "move" {
 		action = "read"
 	}
@@ -221,10 +221,10 @@ func (p *Programs) step() {
 	case action == "emit":
 		p.emit(f)
 	case action == "call" && len(p.flows) < 6:
-		callee := p.start(pick(w.Rand, nil, pick(w.Rand, p.flows...)))
+		callee := p.start(pick(w.clients.Rand, nil, pick(w.clients.Rand, p.flows...)))
 		callee.token, callee.knows, callee.out = f.view(), f.knows, &body{}
 		f.in = append(f.in, callee.out)
-		if p.lossy && w.chance(0.1) { // only the baggage gets through
+		if p.lossy && w.clients.chance(0.1) { // only the baggage gets through
 			callee.token = causal.Token{Lossy: true}
 		}
 	case action == "write" && f.out != nil:
@@ -232,22 +232,22 @@ func (p *Programs) step() {
 	case action == "end" && f.out != nil:
 		p.end(f)
 	case action == "read" && len(f.in) > 0:
-		f.read(pick(w.Rand, f.in...))
+		f.read(pick(w.clients.Rand, f.in...))
 	case action == "publish":
 		p.queue = append(p.queue, message{token: new(f.view()), knows: f.knows})
 	case action == "consume" && len(p.queue) > 0:
-		f.hear(pick(w.Rand, p.queue...))
-	case action == "spill" && w.chance(0.5):
+		f.hear(pick(w.clients.Rand, p.queue...))
+	case action == "spill" && w.clients.chance(0.5):
 		f.token = f.process.Spill(f.token)
 	case action == "spill":
 		f.token = causal.Join(f.token.WithoutRefs(), f.process.Spill(causal.Refer(f.token.Refs...)))
-	case action == "move" && w.chance(0.2):
+	case action == "move" && w.clients.chance(0.2):
 		f.process.MoveTo(w.AnyReady())
-	case action == "misbehave" && p.lossy && w.chance(0.1):
-		p.cutOff(f.process, w.Between(0, 20*time.Second))
-	case action == "misbehave" && p.unruly && w.chance(0.03) && f.process != p.flows[0].process:
+	case action == "misbehave" && p.lossy && w.clients.chance(0.1):
+		p.cutOff(f.process, w.clients.between(0, 20*time.Second))
+	case action == "misbehave" && p.unruly && w.clients.chance(0.03) && f.process != p.flows[0].process:
 		p.kill(f.process)
-	case action == "misbehave" && p.unruly && w.chance(0.2) && len(f.in) > 0:
+	case action == "misbehave" && p.unruly && w.clients.chance(0.2) && len(f.in) > 0:
 		f.leave(f.in[0], event.Unread)
 	}
 }
@@ -288,7 +288,7 @@ func (p *Programs) emit(f *flow) {
 	if p.lossy {
 		keys, eventsOfKey = maxProgramKeys, 3
 	}
-	k := p.world.Rand.IntN(keys)
+	k := p.world.clients.IntN(keys)
 	key := fmt.Sprint("k", k)
 	if len(p.emitted[key]) == eventsOfKey {
 		return
@@ -319,8 +319,8 @@ func (p *Programs) send(e event.Event) {
 			p.world.Failf("%s %v was refused", e.Key, e.ID)
 		}
 	})
-	if p.world.chance(0.1) { // a repeat may get another answer
-		p.world.After(p.world.Between(0, time.Second), func() { p.world.Send(p.world.AnyReady(), e, func(request.Result) {}) })
+	if p.world.clients.chance(0.1) { // a repeat may get another answer
+		p.world.After(p.world.clients.between(0, time.Second), func() { p.world.Send(p.world.AnyReady(), e, func(request.Result) {}) })
 	}
 }
 
@@ -345,7 +345,7 @@ func (f *flow) note() (parts []clientproto.Part) {
 }
 
 func (p *Programs) end(f *flow) {
-	if b := f.out; b.call == nil && p.lossy && p.world.chance(0.2) { // a proxy answers in its place
+	if b := f.out; b.call == nil && p.lossy && p.world.clients.chance(0.2) { // a proxy answers in its place
 		lost := causal.Token{Lossy: true, Refs: []event.ID{event.CauseOf("program -> proxy:80")}}
 		b.wire = append(b.wire, message{token: &lost, knows: f.knows, end: true})
 	} else if b.call == nil { // a small response, whose header has it all

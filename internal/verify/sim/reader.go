@@ -107,7 +107,7 @@ func (r *Reader) Connected() bool {
 
 // Offer implements query.Reader.
 func (c *connection) Offer(shard int, through query.Place, items []byte) bool {
-	if c.world.chance(c.Refusing) {
+	if c.world.clients.chance(c.Refusing) {
 		return false
 	}
 	c.cursor.Places[shard], c.cursor.Histories = through, c.feed.Histories()

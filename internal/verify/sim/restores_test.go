@@ -183,7 +183,7 @@ func (s *stage) startCopiesAt(backup map[*Node]Image, at map[string]string) (cop
 		if _, ok := backup[n]; !ok {
 			continue
 		}
-		c := &Node{world: s.World, Name: n.Name, addr: moved(n.addr), holds: true, arrivals: map[*Node]time.Duration{}, Disk: backup[n]}
+		c := (&Node{world: s.World, Name: n.Name, addr: moved(n.addr), holds: true, Disk: backup[n]}).equip()
 		for _, seed := range s.seeds {
 			c.seeds = append(c.seeds, moved(seed))
 		}

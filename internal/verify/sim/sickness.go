@@ -34,13 +34,13 @@ func (n *Node) Campaign(shard int) { n.Do(func(c *core.Core) { c.Campaign(shard)
 
 // forceTakeover has one of the holders of a key's shard campaign, at about the time of the key's next commit.
 func (w *World) forceTakeover(key string) {
-	w.After(w.Between(0, 2*time.Millisecond+w.SyncTime), func() {
+	w.After(w.clients.between(0, 2*time.Millisecond+w.SyncTime), func() {
 		if w.View() == nil {
 			return
 		}
 		shard := w.ShardOf(key)
 		if holders := w.View().Shards[shard].Holders(); len(holders) > 0 {
-			w.Node(pick(w.Rand, holders...)).Campaign(shard)
+			w.Node(pick(w.clients.Rand, holders...)).Campaign(shard)
 		}
 	})
 }

@@ -90,10 +90,10 @@ func NewWorkload(w *World) *Workload {
 			default:
 				w.Failf("a follower's read ended: %v", r.Ended)
 			}
-			if n := w.AnyReady(); n != nil && (!r.Connected() || w.chance(0.1)) {
+			if n := w.AnyReady(); n != nil && (!r.Connected() || w.clients.chance(0.1)) {
 				r.Connect(n)
 			}
-			w.After(w.Between(0, time.Second), move)
+			w.After(w.clients.between(0, time.Second), move)
 		}
 		move()
 	}
@@ -157,13 +157,13 @@ func (l *Workload) send(k *key, i int) {
 		k.first, k.minRules = w.Now, l.rules
 	}
 	l.noteFirst(k.sent, e.ID)
-	if w.chance(0.7) {
+	if w.clients.chance(0.7) {
 		e.Hint = k.lastHost
 	}
 	if n != nil {
 		k.lastHost = uint32(n.Core.Control().Self())
 	}
-	if w.chance(w.Takeovers) {
+	if w.clients.chance(w.Takeovers) {
 		w.forceTakeover(k.name)
 	}
 	w.Send(n, e, func(r request.Result) {
@@ -176,8 +176,8 @@ func (l *Workload) send(k *key, i int) {
 		if !e.Dropped {
 			k.acked[e.ID] = true
 		}
-		if r == request.Conflict || w.chance(0.1) {
-			w.After(w.Between(0, 2*time.Second), func() { l.lookUp(k, r == request.Conflict) })
+		if r == request.Conflict || w.clients.chance(0.1) {
+			w.After(w.clients.between(0, 2*time.Second), func() { l.lookUp(k, r == request.Conflict) })
 		}
 	})
 }
@@ -197,7 +197,7 @@ func (l *Workload) insist(ask func(c *core.Core, done func(error))) {
 		if succeeded {
 			return
 		}
-		w.After(w.Between(time.Second, clientTimeout), try)
+		w.After(w.clients.between(time.Second, clientTimeout), try)
 		if n := w.AnyReady(); n != nil {
 			n.Do(func(c *core.Core) {
 				ask(c, func(err error) {

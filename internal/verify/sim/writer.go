@@ -51,7 +51,7 @@ func (w *World) NewWriter(name string, at *Node) *Writer {
 		if p.gone {
 			return
 		}
-		w.After(w.Between(500*time.Millisecond, time.Second), attend)
+		w.After(w.clients.between(500*time.Millisecond, time.Second), attend)
 		if s := p.stream; s == nil || s.node.Core != s.core || !s.node.Ready() || s.node.mute || s.node.deaf {
 			p.MoveTo(w.AnyReady())
 		}
@@ -63,7 +63,7 @@ func (w *World) NewWriter(name string, at *Node) *Writer {
 
 // MoveTo opens a stream to a node. The last one may never notice.
 func (p *Writer) MoveTo(n *Node) {
-	if s := p.stream; s != nil && p.world.chance(0.5) {
+	if s := p.stream; s != nil && p.world.clients.chance(0.5) {
 		s.do(func(c *core.Core) { c.Notes().Release(s) })
 	}
 	if p.stream = nil; n != nil {
@@ -144,7 +144,7 @@ func (p *Writer) store() {
 			p.unstored = append(p.unstored, calls...)
 		}
 		for _, c := range calls {
-			c.forgotten = stored && w.chance(p.Forgets)
+			c.forgotten = stored && w.clients.chance(p.Forgets)
 		}
 	}
 	w.After(clientTimeout, func() { answer(false) })
@@ -158,8 +158,8 @@ func (s *writerStream) Ask(payload []byte) {
 	if err != nil {
 		w.Failf("%s got malformed questions", p.Name)
 	}
-	slowest := pick(w.Rand, time.Millisecond, time.Millisecond, time.Millisecond, 200*time.Millisecond)
-	w.After(w.Between(0, slowest), func() {
+	slowest := pick(w.clients.Rand, time.Millisecond, time.Millisecond, time.Millisecond, 200*time.Millisecond)
+	w.After(w.clients.between(0, slowest), func() {
 		if p.stream != s {
 			return
 		}
@@ -167,7 +167,7 @@ func (s *writerStream) Ask(payload []byte) {
 		for _, q := range questions {
 			replies = clientproto.AppendReply(replies, p.reply(&q))
 		}
-		w.After(w.Between(0, slowest), func() { s.do(func(c *core.Core) { c.Notes().Replied(s, replies) }) })
+		w.After(w.clients.between(0, slowest), func() { s.do(func(c *core.Core) { c.Notes().Replied(s, replies) }) })
 	})
 }
 
