@@ -70,9 +70,22 @@ func (v *View) OwesReset(s *Shard) bool {
 
 // AwaitsReset reports whether a shard is yet to be reset for a restore that was declared, or a loss that was accepted.
 func (v *View) AwaitsReset() bool {
-	return slices.ContainsFunc(v.Shards, func(s Shard) bool {
-		return s.Mode == Force || s.Comparing() && v.OwesReset(&s) || v.StartsWithReset(&s)
-	})
+	return slices.ContainsFunc(v.Shards, func(s Shard) bool { return v.awaitsReset(&s) })
+}
+
+func (v *View) awaitsReset(s *Shard) bool {
+	return s.Mode == Force || s.Comparing() && v.OwesReset(s) || v.StartsWithReset(s)
+}
+
+// Losses is a number that changes with each restore that is declared and each loss that is accepted, and not as their resets follow. It is never 0.
+func (v *View) Losses() uint64 {
+	losses := v.LastRestore() + v.RefoundedIn
+	for i := range v.Shards {
+		if losses += v.Shards[i].Resets; v.awaitsReset(&v.Shards[i]) {
+			losses++
+		}
+	}
+	return max(losses+1, 1)
 }
 
 // StartsWithReset reports whether a shard that has yet to start may have done so, and taken events, in a history that was given up.

@@ -16,7 +16,7 @@ var (
 	ErrNotFound    = errors.New("no such monitor")
 	ErrGone        = errors.New("the cursor would skip verdicts")
 	ErrBadCursor   = errors.New("the cursor is not from this cluster")
-	ErrOvertaken   = errors.New("the rules were changed while this change was on its way, so it was not made")
+	ErrOvertaken   = errors.New("the rules were changed, or the cluster was restored, while this change was on its way, so it was not made")
 	ErrNotLost     = errors.New("nothing was given up, since the missing machines are not all lost")
 	ErrAlone       = errors.New("nothing was given up, since a new cluster needs a second node with shards")
 )

@@ -119,7 +119,7 @@ type request struct {
 	From    string        `proto:"7"`
 	Entity  string        `proto:"8"` // of the rule, or the set that is confirmed
 	Missed  missed        `proto:"9"`
-	Known   uint64        `proto:"39"` // the last restore, for one that is declared
+	Known   uint64        `proto:"39"` // the last restore, for one that is declared, or else the view's Losses
 	Twin    uint64        `proto:"40"` // the cluster for whose sake a restore is declared, or 0
 
 	Incarnation uint64 `proto:"60"` // of the node that is to be removed

@@ -26,14 +26,23 @@ func (c *Control) declare(r request) {
 // LastRestore names the last declared restore that this node knows of, even before it is admitted.
 func (c *Control) LastRestore() uint64 { return c.state.LastRestore() }
 
+// Losses is that of the newest view that this node knows of.
+func (c *Control) Losses() uint64 { return c.state.Losses() }
+
+// predatesLoss reports whether a request is an operator's word about the losses until then, and a view has another. The release before names none.
+func (r *request) predatesLoss(v *cluster.View) bool {
+	return (r.Op == opStopMarking || r.Op == opConfirmRules) && r.Known != 0 && r.Known != v.Losses()
+}
+
 // StopMarking is an operator's word that no key which a reset may have lost will get another event.
+// It fails with ErrOvertaken if Losses changes on its way, and so does ConfirmRules.
 func (c *Control) StopMarking(done func(error)) {
-	c.ask(request{Op: opStopMarking}, done)
+	c.ask(request{Op: opStopMarking, Known: c.Losses()}, done)
 }
 
 // ConfirmRules is an operator's word that a rule set is the right one after a founding. The name "" stands for all.
 func (c *Control) ConfirmRules(set string, done func(error)) {
-	c.ask(request{Op: opConfirmRules, Entity: set}, done)
+	c.ask(request{Op: opConfirmRules, Entity: set, Known: c.Losses()}, done)
 }
 
 // ClockLag is how far the cluster time that a node has saved may be behind its last commit.

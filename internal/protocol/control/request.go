@@ -213,7 +213,7 @@ func (c *Control) finishCalls() {
 		switch {
 		case !succeeded(k):
 			k.done(0, outside.ErrUnavailable)
-		case k.version == 0 && (k.Op == opRules || k.Op == opWithdraw):
+		case k.version == 0 && (k.Op == opRules || k.Op == opWithdraw), k.predatesLoss(c.view):
 			k.done(0, outside.ErrOvertaken)
 		default:
 			k.done(k.version, nil)

@@ -89,7 +89,7 @@ type term struct {
 
 // Lead begins a term. served is a clock that runs only while the node is able to serve.
 func (x *Expiry) Lead(e *env.Env, route peerproto.Route, s Shard, c Catalog, served time.Duration) {
-	x.term = term{shard: s, catalog: c, holds: []hold{{until: e.Now + holdGrace}}}
+	x.term = term{shard: s, catalog: c, holds: []hold{{until: e.Now + holdLease}}} // any reader may have had the last home's word
 	x.env, x.number, x.expiredAt, x.pruning.planned = e, route.Shard, e.Now, false
 	x.grace.begin(route.Epoch, e.Now, served)
 }

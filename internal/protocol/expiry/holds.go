@@ -11,8 +11,6 @@ import (
 const (
 	// holdLease is how long a reader that is behind keeps its verdicts from expiring, after its last word.
 	holdLease = 10 * time.Second
-	// holdGrace is how long a new home waits for the words of the last one's readers.
-	holdGrace = 2 * time.Second
 	// maxHold is how long a monitor is kept past its retention for readers, unless that retention is shorter.
 	maxHold = time.Hour
 )

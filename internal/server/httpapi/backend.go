@@ -87,12 +87,15 @@ type Backend interface {
 	Seen(ctx context.Context, known uint64) (request.Seen, error)
 	// Recover is the operator's word to go on without data that is gone for good.
 	Recover(ctx context.Context) error
+	// Losses is that of a view with every change that was made before the call.
+	// DeclareRestore, StopMarking and ConfirmRules return request.ErrOvertaken unless it is still the one that they are given.
+	Losses(ctx context.Context) (uint64, error)
 	// DeclareRestore is the operator's word that several disks were put back from a backup.
-	DeclareRestore(ctx context.Context) error
+	DeclareRestore(ctx context.Context, losses uint64) error
 	// StopMarking is the operator's word that no key which was lost in those ways will get another event.
-	StopMarking(ctx context.Context) error
+	StopMarking(ctx context.Context, losses uint64) error
 	// ConfirmRules is the operator's word that a rule set is the right one after such a loss. The name "" stands for all.
-	ConfirmRules(ctx context.Context, set string) error
+	ConfirmRules(ctx context.Context, losses uint64, set string) error
 	// BackUpView returns the control group's state, with every change that was made before the call.
 	BackUpView(ctx context.Context) ([]byte, error)
 	// BackUpShard writes a copy of a shard, with all that was acknowledged before the call. It needs a View, and takes as long as the writer does.

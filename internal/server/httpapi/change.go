@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/sys/poll"
@@ -16,20 +18,22 @@ import (
 const (
 	// statusStart begins every answer, so it can be sent before the answer is known.
 	statusStart = "HTTP/1.1 "
-	// probeTimeout is how long a caller that has stopped writing has to show that it still reads.
-	probeTimeout = time.Second
+	// probeTimeout is how long a caller has to show that it still reads.
+	probeTimeout = 3 * time.Second
+	// maxIgnoredBody is how much is read of a body that a change has no use for.
+	maxIgnoredBody = 64 << 10
 )
 
-var errAbandoned = refusal(schema.Unavailable, "the caller has closed its connection, so nothing was changed")
+var errAbandoned = refusal(schema.Unavailable, "the caller has closed its connection or does not answer, so nothing was changed")
 
 // change is an operator's call that changes the cluster. A request may wait in a frozen node's socket, or in the network, long after its caller
-// has given up and made other changes elsewhere. So a change is made only if its caller is seen to wait after the request was read.
+// has given up and made other changes elsewhere. So a change builds only on what was read before its caller last acknowledged a byte.
 type change struct {
 	server *Server
 	w      http.ResponseWriter
 	r      *http.Request
 
-	// A caller that has only shut its sending side looks like one that has gone, until something is written to it.
+	// A close may be lost, or be only of the caller's sending side. So nothing shows whether it waits, until something is written to it.
 	// That takes the connection from net/http, and so many bytes of statusStart have been sent on it.
 	taken net.Conn
 	sent  int
@@ -58,10 +62,15 @@ func (s *Server) asChange(answer func(*change) (any, error)) http.HandlerFunc {
 // awaited fails unless the caller still waits for the answer.
 func (c *change) awaited() (err error) {
 	conn := connectionOf(c.r).socket
-	if conn == nil || !poll.StoppedWriting(conn) {
+	switch {
+	case conn == nil:
 		return nil
-	}
-	if c.taken == nil {
+	case c.sent == len(statusStart):
+		return request.ErrOvertaken
+	case c.taken == nil:
+		// To close a connection with unread bytes resets it, which may cost the caller its answer.
+		_ = http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(bodyTimeout)) // a failure shows in the probe
+		_, _ = io.CopyN(io.Discard, c.r.Body, maxIgnoredBody)
 		if c.taken, _, err = http.NewResponseController(c.w).Hijack(); err != nil {
 			return err
 		}
@@ -75,29 +84,57 @@ func (c *change) awaited() (err error) {
 	return nil
 }
 
-// command makes a change that has no result.
-func (c *change) command(warning string, do func(context.Context) error) (any, error) {
+// whileAwaited makes a change if its caller still waits. The time for it counts from before the probe, so a node that stands still after that lets it lapse.
+func (c *change) whileAwaited(do func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(c.r.Context(), probeTimeout+limits.CoreCall)
+	defer cancel()
 	if err := c.awaited(); err != nil {
-		return nil, err
+		return err
 	}
-	c.server.log.Warn(warning, "from", c.r.RemoteAddr)
-	return map[string]bool{"accepted": true}, do(c.r.Context())
+	return do(ctx)
 }
 
-// ofRules changes the rules on top of the last change that was made while the caller still waited.
-// So however late it reaches the leader, it never undoes one that the caller made after giving up.
-func (c *change) ofRules(do func(ctx context.Context, after request.ChangeID) (uint64, error)) (version uint64, err error) {
+// command makes a change that has no result.
+func (c *change) command(warning string, do func(context.Context) error) (any, error) {
+	return accepted, c.whileAwaited(func(ctx context.Context) error {
+		c.server.log.Warn(warning, "from", c.r.RemoteAddr)
+		return do(ctx)
+	})
+}
+
+var accepted = map[string]bool{"accepted": true}
+
+// onTop makes a change on top of a state that was read while the caller still waited, and begins again if the state has moved on.
+// So however late it reaches the leader, it never undoes what the caller did after giving up.
+func onTop[State any](c *change, read func(context.Context) (State, error), do func(context.Context, State) error) error {
 	for range len(statusStart) {
-		after, err := c.server.backend.LastChange(c.r.Context())
+		state, err := read(c.r.Context())
 		if err == nil {
 			err = c.awaited()
 		}
 		if err == nil {
-			version, err = do(c.r.Context(), after)
+			err = do(c.r.Context(), state)
 		}
 		if !errors.Is(err, request.ErrOvertaken) {
-			return version, err
+			return err
 		}
 	}
-	return 0, request.ErrOvertaken
+	return request.ErrOvertaken
+}
+
+// ofRules changes the rules on top of their last change.
+func (c *change) ofRules(do func(ctx context.Context, after request.ChangeID) (uint64, error)) (version uint64, err error) {
+	err = onTop(c, c.server.backend.LastChange, func(ctx context.Context, after request.ChangeID) (err error) {
+		version, err = do(ctx, after)
+		return err
+	})
+	return version, err
+}
+
+// ofLosses passes on an operator's word about the restores and recoveries so far, which must not pass for one about a later one.
+func (c *change) ofLosses(warning string, do func(ctx context.Context, known uint64) error) (any, error) {
+	return accepted, onTop(c, c.server.backend.Losses, func(ctx context.Context, known uint64) error {
+		c.server.log.Warn(warning, "from", c.r.RemoteAddr)
+		return do(ctx, known)
+	})
 }

@@ -55,15 +55,15 @@ func (s *Server) postRecover(c *change) (any, error) {
 }
 
 func (s *Server) postRestored(c *change) (any, error) {
-	return c.command("an operator declared a restore", s.backend.DeclareRestore)
+	return c.ofLosses("an operator declared a restore", s.backend.DeclareRestore)
 }
 
 func (s *Server) postStopMarking(c *change) (any, error) {
-	return c.command("an operator stopped the marking of new keys", s.backend.StopMarking)
+	return c.ofLosses("an operator stopped the marking of new keys", s.backend.StopMarking)
 }
 
 func (s *Server) postConfirmRules(c *change) (any, error) {
-	return c.command("an operator confirmed the rules", func(ctx context.Context) error { return s.backend.ConfirmRules(ctx, "") })
+	return c.ofLosses("an operator confirmed the rules", func(ctx context.Context, known uint64) error { return s.backend.ConfirmRules(ctx, known, "") })
 }
 
 func (s *Server) postFinalize(c *change) (any, error) {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"math"
 	"net/http"
 	"slices"
@@ -27,11 +28,12 @@ func (s *Server) postEndDropFilter(c *change) (any, error) {
 	if survey.Missing == 0 && !slices.ContainsFunc(survey.Filters, func(f request.DropFilter) bool { return f.ID() == id }) {
 		return nil, refusal(schema.NotFound, "no drop filter in force has the id %q", id)
 	}
-	if err := c.awaited(); err != nil {
-		return nil, err
-	}
-	s.log.Warn("an operator ended a drop filter", "id", id, "from", c.r.RemoteAddr)
-	if survey, err = s.backend.DropFilters(c.r.Context(), id); err == nil && survey.Missing > 0 {
+	err = c.whileAwaited(func(ctx context.Context) (err error) {
+		s.log.Warn("an operator ended a drop filter", "id", id, "from", c.r.RemoteAddr)
+		survey, err = s.backend.DropFilters(ctx, id)
+		return err
+	})
+	if err == nil && survey.Missing > 0 {
 		err = refusal(schema.Unavailable, "%d shards did not answer, and may still have the filter", survey.Missing)
 	}
 	return describeFilters(survey), err

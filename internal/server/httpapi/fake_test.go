@@ -331,9 +331,11 @@ func (f *fake) Recover(context.Context) error {
 	return nil
 }
 
-func (f *fake) DeclareRestore(ctx context.Context) error { return f.Recover(ctx) }
+func (f *fake) Losses(context.Context) (uint64, error) { return 1, nil }
 
-func (f *fake) ConfirmRules(ctx context.Context, _ string) error { return f.Recover(ctx) }
+func (f *fake) DeclareRestore(ctx context.Context, _ uint64) error { return f.Recover(ctx) }
+
+func (f *fake) ConfirmRules(ctx context.Context, _ uint64, _ string) error { return f.Recover(ctx) }
 
 func (f *fake) BackUpView(context.Context) ([]byte, error) { return []byte("view"), nil }
 
@@ -343,7 +345,7 @@ func (f *fake) BackUpShard(_ context.Context, _ int, w io.Writer) error {
 	return request.ErrUnavailable
 }
 
-func (f *fake) StopMarking(ctx context.Context) error { return f.Recover(ctx) }
+func (f *fake) StopMarking(ctx context.Context, _ uint64) error { return f.Recover(ctx) }
 
 func (f *fake) Survey(_ context.Context, filter request.Filter, limit int) (request.Survey, error) {
 	s := request.Survey{Missing: 2, Counts: map[request.RuleOutcome]uint64{

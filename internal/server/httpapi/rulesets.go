@@ -179,13 +179,17 @@ func (s *Server) putRuleSet(c *change) (_ any, err error) {
 	if !p.dryRun {
 		p.prepare()
 	}
-	version, err := c.ofRules(p.try)
+	var losses uint64
+	version, err := c.ofRules(func(ctx context.Context, after request.ChangeID) (uint64, error) {
+		losses = s.backend.Standing().View.Losses() // the put does not confirm its set for a restore that follows it
+		return p.try(ctx, after)
+	})
 	if err != nil {
 		return nil, err
 	}
 	view := s.backend.Standing().View
 	if p.answer.ETag = bareTag(view, p.answer.SetVersion); !p.dryRun && slices.Contains(view.Unconfirmed, p.name) {
-		if err := s.backend.ConfirmRules(c.r.Context(), p.name); err != nil {
+		if err := s.backend.ConfirmRules(c.r.Context(), losses, p.name); err != nil {
 			return nil, err
 		}
 	}

@@ -32,12 +32,6 @@ func shows(fd int, events int16) bool {
 	}
 }
 
-// StoppedWriting reports whether the other end has closed the connection, or its sending side of it.
-func StoppedWriting(stream net.Conn) (stopped bool) {
-	control(stream, func(fd int) { stopped = shows(fd, unix.POLLRDHUP) })
-	return stopped
-}
-
 // SilenceBeforeClose is how long this end had sent nothing when the last data came, if the other end has closed since. Otherwise it is 0.
 func SilenceBeforeClose(stream net.Conn) (silence time.Duration) {
 	control(stream, func(fd int) {

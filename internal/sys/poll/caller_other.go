@@ -7,14 +7,11 @@ import (
 	"time"
 )
 
-// StoppedWriting can't tell on this system.
-func StoppedWriting(net.Conn) bool { return false }
-
 // SilenceBeforeClose can't tell on this system.
 func SilenceBeforeClose(net.Conn) time.Duration { return 0 }
 
-// Delivered can't tell on this system.
-func Delivered(net.Conn, time.Duration) bool { return false }
+// Delivered can't tell on this system, and takes it to be so.
+func Delivered(net.Conn, time.Duration) bool { return true }
 
 // unacknowledgedOn can't tell on this system.
 func unacknowledgedOn(int) int { return 0 }
