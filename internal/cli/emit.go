@@ -38,6 +38,19 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 	if err := c.checkOrder(out); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var in *Input
+	var batches *lineBatches
+	opened := make(chan error, 1)
+	go func() { // a line counts from when it is read, so that must not wait for a node
+		var err error
+		if in, err = out.OpenEvents(c.File); err == nil {
+			context.AfterFunc(ctx, func() { in.Close() })
+			batches = readBatches(ctx, in)
+		}
+		opened <- err
+	}()
 	client, err := c.Reach(ctx)
 	if err != nil {
 		return err
@@ -47,16 +60,12 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	in, err := out.OpenEvents(c.File)
-	if err != nil {
+	if err := <-opened; err != nil {
 		return err
 	}
-	defer in.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 
 	var total schema.Acked
-	for batches, lines := readBatches(ctx, in), 0; ; {
+	for lines := 0; ; {
 		body, err := batches.next(ctx)
 		if errors.Is(err, io.EOF) {
 			return reportEmitted(out, total)

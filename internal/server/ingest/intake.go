@@ -37,7 +37,10 @@ func (st *Stream) Data(unused []byte) (used int, broken error) {
 		}
 	}()
 	var err error
-	st.heldBack = false
+	if now := time.Now(); st.paused || st.conn.IsBehind(now) {
+		st.transit.noteWait(now)
+	}
+	st.heldBack, st.paused = false, false
 	for err == nil && !st.ending {
 		if st.next.kind == 0 {
 			st.next, err = st.nextIntake(unused[used:])
@@ -82,7 +85,7 @@ func (st *Stream) nextIntake(data []byte) (intake, error) {
 	if p.kind == clientproto.Events {
 		allowed := st.allowed()
 		if allowed == 0 {
-			st.conn.Pause()
+			st.pause()
 			return intake{}, nil
 		}
 		p.size, p.events = st.wholeEvents(data[:min(left, len(data))], allowed)
@@ -130,8 +133,14 @@ func (st *Stream) admit() bool {
 	case st.askForRoom():
 		return true
 	}
-	st.conn.Pause()
+	st.pause()
 	return false
+}
+
+// pause stops reading until the stream is granted more.
+func (st *Stream) pause() {
+	st.paused = true
+	st.conn.Pause()
 }
 
 // askForRoom reports whether the next intake got it at once.

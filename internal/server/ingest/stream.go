@@ -52,6 +52,7 @@ type Stream struct {
 	listed       bool // the roster has it
 	owesFarewell bool
 	named        bool // it sends from a store that outlives it
+	paused       bool // its last run of intakes ended for want of quota or room
 	heldBack     bool // its quota has ended the present run of intakes
 	backlogged   bool // its quota has held it back, and it has not caught up since
 

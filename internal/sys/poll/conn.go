@@ -99,11 +99,14 @@ func (c *Conn) Expect(bytes int) { c.expected = bytes }
 // only if the process has just been paused or starved, and is otherwise now. Only Data calls it.
 func (c *Conn) Arrived() time.Time {
 	now := time.Now()
-	if p := c.poller; p.isBehind(now.Sub(p.began)) {
+	if c.IsBehind(now) {
 		return c.LastArrival()
 	}
 	return now
 }
+
+// IsBehind reports whether the process has just been paused or starved, so that input may have lain in the socket. Only Data calls it.
+func (c *Conn) IsBehind(now time.Time) bool { return c.poller.isBehind(now.Sub(c.poller.began)) }
 
 // Serve starts reading, after bytes that were read before the adoption. It must be called once.
 func (c *Conn) Serve(h Handler, alreadyRead []byte) {
