@@ -93,5 +93,6 @@ func (t *Table) Adopt(a *rules.Succession, lastFold time.Duration) {
 		g.ruleList, g.first = ruleList{rules: heirs}, next.size
 		next.groups, next.size = append(next.groups, g), g.end()
 	}
+	next.count = next.size
 	*t = next
 }

@@ -98,6 +98,7 @@ type adoption struct {
 }
 
 func (a *adoption) rewrite() {
+	a.stampCounted()
 	bodies := make([]body, len(a.history.facts))
 	for f := range bodies {
 		if bodies[f] = a.fact(f); a.work.Stopped() {
@@ -131,6 +132,7 @@ func (a *adoption) rewrite() {
 	a.flags = a.flags&^(stranded|pared) | adopted
 	a.compact()
 	a.dropNeedlessPieces()
+	settler{a.Monitor}.giveUpDoubts(a.Old)
 	for _, t := range a.closedTriggers {
 		a.out.Say(CameLate)
 		a.give(t.rule, t.id, verdict.Inconclusive, verdict.NoStart)

@@ -25,7 +25,13 @@ func (s settler) lookBeside() {
 	}
 	var seeking bitset.Set
 	for _, role := range c.roles() {
-		if rule := s.rules.Rules[role.Rule.Index]; role.Term.Sought && c.guards[role.Index] != rules.False && !s.isWithdrawn(rule) {
+		switch rule := s.rules.Rules[role.Rule.Index]; {
+		case !role.Term.Sought:
+		case s.isWithdrawn(rule): // its guards are not evaluated, but its verdicts stand
+			if !rule.Shadow {
+				s.markIfSettled(rule)
+			}
+		case c.guards[role.Index] != rules.False:
 			seeking.Add(rule.Index)
 			s.markIfSettled(rule)
 			s.seekKnot(rule, role.Term)
@@ -42,7 +48,7 @@ func (s settler) lookBeside() {
 // findBeside lists the facts that are not known to lie in the current event's past.
 func (s settler) findBeside() {
 	c, facts := &s.current, len(s.history.facts)
-	if s.history.FollowsAll() {
+	if c.beside = c.beside[:0]; s.history.FollowsAll() {
 		return
 	}
 	c.beside = s.history.AppendShadow(c.beside, facts, nil)[:bitset.BlocksFor(facts)]
@@ -52,12 +58,13 @@ func (s settler) findBeside() {
 	c.beside = c.beside.Trimmed()
 }
 
+const cameAfterSettling = " may lie in the past of an unsure event, but came only after that doubt had settled, so "
+
 // markIfSettled marks the key if a rule's settled verdict did not allow for the current event, which the rule seeks.
 func (s settler) markIfSettled(rule *rules.Rule) {
 	c, x := &s.current, s.doubts.of(rule.Index)
 	if c.beside.Meets(x.anchors) || x.flags&reliant != 0 && c.beside.Meets(s.doubts.settled) {
-		s.markInDoubt(rule, "event ", wording.Name(c.id), " may lie in the past of an unsure event, but came only after that doubt had settled, so rule ",
-			wording.Clip(rule.Name), " has been judged without it")
+		s.markInDoubt(rule, "event ", wording.Name(c.id), cameAfterSettling, "rule ", wording.Clip(rule.Name), " has been judged without it")
 	}
 }
 

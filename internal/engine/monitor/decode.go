@@ -301,7 +301,7 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeLapsedCount(r)
 	case tagCause:
 		m.decodeCause(r)
-	case tagDoubtStatus, tagDoubtCause, tagRaiser, tagRoot, tagRootsSettled, tagRoots, tagRuleDoubt, tagHold, tagFill, tagRelease:
+	case tagDoubtStatus, tagDoubtCause, tagRaiser, tagRoot, tagRootsSettled, tagRoots, tagRuleDoubt, tagHold, tagFill, tagRelease, tagDebt:
 		settler{m}.decode(r, tag)
 	case tagTardy, tagTardyNext:
 		m.decodeTardy(r, tag)

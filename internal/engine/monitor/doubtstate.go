@@ -23,6 +23,7 @@ const (
 	tagHold                       // rule, fact, seq, source unless that is 0, since, giveUpAt, record
 	tagFill                       // hold, holdContent, outcome, reason, message
 	tagRelease                    // whether the first hold has settled and its trigger is an anchor
+	tagDebt                       // see debt. Format 7 added it
 )
 
 // doubtState is what a monitor keeps so that doubt can end. See settling.go.
@@ -33,6 +34,7 @@ type doubtState struct {
 	pending, settled bitset.Set
 	raisers          map[int]raiser // by waiter
 	rules            []ruleDoubt    // by rule, as far as any has one
+	debt             debt
 
 	holds    []hold
 	released int             // how many of them have been
@@ -181,7 +183,7 @@ func (d *doubtState) renumber(fact func(int) int, trigger func(place) place) {
 		}
 		return renumbered
 	}
-	d.pending, d.settled = facts(d.pending), facts(d.settled)
+	d.pending, d.settled, d.debt.facts = facts(d.pending), facts(d.settled), facts(d.debt.facts)
 	for i := range d.rules {
 		d.rules[i].anchors = facts(d.rules[i].anchors)
 	}
@@ -272,6 +274,8 @@ func (s settler) decode(r *codec.Reader, tag byte) {
 		s.decodeFill(r)
 	case tagRelease:
 		s.decodeRelease(r)
+	case tagDebt:
+		d.debt = s.readDebt(r)
 	}
 }
 
@@ -338,6 +342,9 @@ func (s settler) compact() {
 	s.log = d.appendStatus(s.begin(tagDoubtStatus))
 	s.log = codec.Bytes(s.begin(tagDoubtCause), d.cause)
 	s.log = appendFacts(appendFacts(s.begin(tagRoots), d.pending), d.settled)
+	if len(d.debt.facts) > 0 {
+		s.log = d.debt.append(s.begin(tagDebt))
+	}
 	for _, i := range slices.Sorted(maps.Keys(d.raisers)) {
 		if w := &s.waiting.waiters[i]; !w.left {
 			s.log = d.raisers[i].append(s.begin(tagRaiser), w.at)

@@ -36,6 +36,9 @@ type arrival struct {
 	// raiser is the zero value unless it raises a doubt that may settle.
 	raiser raiser
 
+	// typeName is empty if the event has waited, and no rule names its type.
+	typeName string
+
 	typ    *rules.Type   // nil if no rule names it
 	guards []rules.Truth // for each of typ.Roles
 	raw    [][]byte      // for each of typ.Paths: its JSON, or nil if it is missing or not needed
@@ -145,7 +148,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 func (m *Monitor) classify(e *event.Event) {
 	c := &m.current
 	c.guards, c.raw, c.piece, c.time, c.emitted = c.guards[:0], c.raw[:0], none, time.Time{}, 0
-	c.typ, c.earlier = m.rules.Type(e.Type), 0
+	c.typ, c.typeName, c.earlier = m.rules.Type(e.Type), e.Type, 0
 	if c.typ == nil {
 		return
 	}
@@ -269,6 +272,9 @@ func (m *Monitor) admit() {
 	}
 	if isFact || len(c.steps) > 0 || c.newUncertainty {
 		blind = blind || h.full() || !m.fits(c.size()+c.linksSize()) || m.instances.Count() >= h.room*maxOpen && m.opensInstances()
+	}
+	if !blind {
+		settler{m}.markIfOwed()
 	}
 
 	switch {

@@ -3,6 +3,7 @@ package monitor
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
@@ -54,7 +55,7 @@ func (m *Monitor) noteTardy(in verdict.Instance, news lateness) {
 	switch {
 	case known != none:
 		m.setLateness(known, m.tardy[known].lateness|news)
-	case m.setting == InCluster && len(m.log)-m.garbage+len(in.Trigger.Source) < maxBytes/2: // it must not take the room that verdicts depend on
+	case m.setting >= InFormat6 && len(m.log)-m.garbage+len(in.Trigger.Source) < maxBytes/2: // it must not take the room that verdicts depend on
 		if live == maxTardy {
 			m.setLateness(oldest, 0)
 		}
@@ -70,7 +71,8 @@ func (m *Monitor) setLateness(i int, next lateness) {
 
 // seekTardy is due for an event that surely matches what a rule waits for. One that is counted must be the latest fact.
 func (m *Monitor) seekTardy(role *rules.Role) {
-	late := m.setting == InCluster && m.MayBeLate(m.current.emitted)
+	counted := m.latestCounted(role)
+	late := m.setting >= InFormat6 && m.MayBeLate(max(m.current.emitted, counted))
 	if len(m.tardy) == 0 && !late {
 		return
 	}
@@ -98,13 +100,23 @@ func (m *Monitor) seekTardy(role *rules.Role) {
 		if looked++; !late || looked > maxTardy {
 			break
 		}
-		if in.Rule().Index == rule.Index && in.Trigger() != none && in.Awaits() && m.tooLateFor(in) {
+		if in.Rule().Index == rule.Index && in.Trigger() != none && in.Awaits() && (m.tooLateFor(in) || isLate(counted, min(in.Cutoff(), in.Due()))) {
 			try(in.Trigger())
 		}
 	}
 	for _, f := range answered {
 		m.noteTardy(verdict.Instance{Rule: rule.Name, Trigger: m.history.factID(f)}, gotAnswer)
 	}
+}
+
+// latestCounted returns the latest stamp among the newest facts that have one, or 0, if the role is a total's. A timely event may complete what those began.
+func (m *Monitor) latestCounted(role *rules.Role) (latest time.Duration) {
+	if stamped := m.instances.Late(); isCounted(role) {
+		for _, l := range stamped[max(len(stamped)-maxTardy, 0):] {
+			latest = max(latest, l.Emitted)
+		}
+	}
+	return latest
 }
 
 // triggerFact returns the fact of a rule's trigger, or none if the monitor no longer has it.

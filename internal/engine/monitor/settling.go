@@ -31,9 +31,11 @@ type Setting uint8
 const (
 	// InFile settles doubt only under an explicit "settle", when Expire is given Forever.
 	InFile Setting = iota
-	InCluster
 	// InFormat5 is a cluster in which release 5a0151f3 may yet run the state. No doubt settles there.
 	InFormat5
+	// InFormat6 is one in which 13add524 may. A key takes over no debt there.
+	InFormat6
+	InCluster
 )
 
 // RunIn holds until the next Load, which sets InFile.
@@ -78,12 +80,10 @@ func (s settler) inFormat5() bool { return s.setting == InFormat5 && s.doubts.fl
 // waitFor returns how long a doubt takes to settle, or 0 if it never does.
 func (s settler) waitFor(source doubtSource) time.Duration {
 	switch {
-	case s.inFormat5() || len(s.rules.Types) == 0 || source == byBreak:
+	case s.inFormat5(), source == byBreak, s.rules.Settle == 0 && (source != byLibrary || s.setting == InFile):
 		return 0
-	case s.rules.Settle == 0 && source == byLibrary && s.setting != InFile:
-		return rules.DefaultSettle
 	}
-	return max(s.rules.Settle, 0)
+	return s.rules.DoubtWait()
 }
 
 // reason is that of a verdict which doubt has made inconclusive.
@@ -171,6 +171,9 @@ func (s settler) raise() bool {
 	c, d := &s.current, &s.doubts
 	if c.raiser.at == 0 && s.rules.Settle <= 0 && d.raised == 0 {
 		return false
+	}
+	if c.raiser.at != 0 && s.waitFor(byLibrary) == 0 { // it has waited through an adoption by release 13add524
+		s.makeLasting(c.raiser.cause)
 	}
 	status := d.doubtStatus
 	if connector := s.mayFollowConnector(); connector != nil {
@@ -397,14 +400,14 @@ func (s settler) retry(now time.Duration) {
 func (s settler) release(h hold, hearing cluster.Hearing) {
 	rule, settles := s.rules.Rules[h.rule], hearing == cluster.AllHeard
 	// While no later doubt is pending, the roots say more exactly than the trigger which events the verdict must not meet.
-	anchors := settles && h.trigger.seq > 0 && h.since < s.doubts.raised
-	s.commit(codec.Bool(s.begin(tagRelease), anchors))
-	if settles && !anchors {
+	anchors, counts := settles && h.trigger.seq > 0 && h.since < s.doubts.raised, h.content != void && !s.isWithdrawn(rule)
+	s.commit(codec.Bool(s.begin(tagRelease), anchors && counts))
+	if settles && !anchors && counts {
 		s.settleRoots()
 		s.raiseFor(rule, reliant)
 	}
 	switch {
-	case h.content == void || s.isWithdrawn(rule) || h.trigger.seq == 0 && s.decided.Has(h.rule):
+	case !counts || h.trigger.seq == 0 && s.decided.Has(h.rule):
 	case h.trigger.seq == 0 && (!settles || s.doubts.of(h.rule).flags&knotted != 0):
 		s.markNow(rule, "an event")
 	case settles && h.content == asRecorded, h.content == spoiled && !s.isMarked():
@@ -477,45 +480,4 @@ func (s settler) markInDoubt(rule *rules.Rule, message ...string) {
 	s.out.Say(message...)
 	s.blameDoubt()
 	s.markFor(rule, s.reason(), s.out.PutAside())
-}
-
-// part ends the holds of rules that have no heir. It reports false if the portion has no room for all.
-func (s settler) part(a *adoption) bool {
-	for i, h := range s.doubts.open() {
-		switch rule := s.rules.Rules[h.rule]; {
-		case h.content == void || a.Heirs[h.rule] != nil && (a.keepsStarts() || h.trigger.seq == 0):
-			continue
-		case a.New.Rule(rule.Name) == nil || s.isWithdrawn(rule):
-		case s.portionFull():
-			return false
-		case h.trigger.seq == 0:
-			s.markLate(rule)
-		default:
-			s.out.Say(CameLate)
-			s.giveHeld(h, verdict.Inconclusive, verdict.NoStart)
-		}
-		s.fill(s.doubts.released+i, void, 0, 0)
-	}
-	return true
-}
-
-// adopt gives what is known of each rule to its heir. A new rule knows nothing of the order among the events before it.
-func (s settler) adopt(a *adoption) {
-	d := &s.doubts
-	if d.flags == 0 {
-		return
-	}
-	old := d.rules
-	d.rules, d.holds, d.released = nil, slices.DeleteFunc(d.open(), func(h hold) bool { return h.content == void }), 0
-	for i := range d.holds {
-		d.holds[i].rule = a.Heirs[d.holds[i].rule].Index
-	}
-	for _, rule := range a.New.Rules {
-		if was := a.Old.Rule(rule.Name); was != nil && was.Index < len(old) {
-			*d.edit(rule.Index) = old[was.Index]
-		}
-		if !a.Continues(rule) && rule.MindsOrder() {
-			d.edit(rule.Index).flags |= knotted
-		}
-	}
 }

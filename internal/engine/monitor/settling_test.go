@@ -114,6 +114,7 @@ type live struct {
 	now      time.Duration
 	heard    cluster.Heard
 	verdicts []verdict.Verdict
+	late     []verdict.Instance // those that a home would resolve
 }
 
 func newLive(tb testing.TB, text []byte) *live {
@@ -127,9 +128,11 @@ func (l *live) step(work func(*Monitor)) Summary {
 	m.Hear(l.heard)
 	m.SetTime(l.now)
 	work(m)
-	m.TakeLate() // as a home does
+	l.late = append(l.late, m.TakeLate()...)
 	for _, v := range m.Verdicts() {
-		l.verdicts = append(l.verdicts, verdict.ReadBinary(new(codec.NewReader(verdict.AppendBinary(nil, &v))), v.Entity, v.Key))
+		v = verdict.ReadBinary(new(codec.NewReader(verdict.AppendBinary(nil, &v))), v.Entity, v.Key)
+		v.UnixMilli = l.now.Milliseconds()
+		l.verdicts = append(l.verdicts, v)
 	}
 	l.pieces.save(m)
 	l.state, l.rules = stateOf(m), m.rules

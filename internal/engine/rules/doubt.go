@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,14 @@ const DefaultSettle = 5 * time.Second
 
 // NeverSettle is the Settle time that "settle: never" gives.
 const NeverSettle time.Duration = -1
+
+// DoubtWait is how long a client library's doubt takes to settle on a cluster, or 0 if it never does.
+func (e *Entity) DoubtWait() time.Duration {
+	if len(e.Types) == 0 {
+		return 0
+	}
+	return max(cmp.Or(e.Settle, DefaultSettle), 0)
+}
 
 func (r *Rule) noteSought() {
 	r.Sought = append(r.Given.Demanded(), r.Since)

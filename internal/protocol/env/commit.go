@@ -16,8 +16,11 @@ const ForgottenMessage = "an operator gave up data in this monitor's shard, whic
 
 // MonitorSetting returns the one for the cluster's format.
 func (e *Env) MonitorSetting() monitor.Setting {
-	if e.View.Format < cluster.SixthFormat {
+	switch {
+	case e.View.Format < cluster.SixthFormat:
 		return monitor.InFormat5
+	case e.View.Format < cluster.SeventhFormat:
+		return monitor.InFormat6
 	}
 	return monitor.InCluster
 }

@@ -51,6 +51,7 @@ func (h *home) amend(key string, rec *replica.Record) bool {
 	entity, _ := cluster.SplitKey(key)
 	m, header := &h.set.monitor, rec.Header
 	m.WriteAtMost(cmp.Or(h.env.Encoding, monitor.Pieces))
+	m.SetTimeout(h.env.View.Timeouts.Pending)
 	wasEnded := m.Summary().Ended
 	result := monitor.Interrupted
 	h.guard(key, func() { result = m.Adopt(set.Entity(entity), rec.Touched) })

@@ -10,14 +10,14 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// shortening is a home's search for the open monitors whose "within" a put for existing keys has shortened.
+// shortening is a home's search for the open monitors whose "within" or "settle" a put for existing keys has shortened.
 // Those can't wait for their next event or their old deadline to take their edition.
 type shortening struct {
 	rules uint64 // the newest version as it began
 	after uint64 // it sees only the tables, so it waits until they hold the log through this index
 
 	planned, walking bool
-	editions         []request.EntityVersion // that have a longer "within"
+	editions         []request.EntityVersion // that wait longer
 	cursor           unfinishedCursor
 	found            []string
 }
@@ -58,12 +58,16 @@ func (h *home) shortenedEditions() (editions []request.EntityVersion, ok bool) {
 		if h.env.Compiling(c.Rules) || h.env.Compiling(due) {
 			return nil, false
 		}
-		if old != nil && next != nil && slices.ContainsFunc(old.Rules, func(rule *rules.Rule) bool {
-			heir := next.Rule(rule.Name)
-			return heir != nil && heir.Within < rule.Within
-		}) {
+		if old != nil && next != nil && waitsLess(next, old) {
 			editions = append(editions, request.EntityVersion{Entity: own(c.Entity), Version: c.Rules})
 		}
 	}
 	return editions, true
+}
+
+func waitsLess(next, old *rules.Entity) bool {
+	return next.DoubtWait() < old.DoubtWait() || slices.ContainsFunc(old.Rules, func(rule *rules.Rule) bool {
+		heir := next.Rule(rule.Name)
+		return heir != nil && heir.Within < rule.Within
+	})
 }
