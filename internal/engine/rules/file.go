@@ -44,7 +44,7 @@ func (r *reader) read(text []byte) (*Set, error) {
 	for _, document := range r.documents(text) {
 		r.entity(document, set)
 	}
-	if len(set.entities) == 0 && len(r.errors) == 0 {
+	if len(set.entities)+len(r.errors)+len(r.lapses) == 0 {
 		r.report(place{1, 1}, "the file has no entity", `start with "entity: NAME" and a list of rules`)
 	}
 	for _, e := range set.entities {
@@ -76,6 +76,12 @@ func (r *reader) entity(document ast.Node, set *Set) {
 		r.report(startOf(document), `missing field "entity"`, `add "entity: NAME", as in the events`)
 	} else if e.Name, ok = r.text(f); ok && set.byName[e.Name] != nil {
 		r.report(f.at, fmt.Sprintf("entity %q appears twice", e.Name), "put all its rules in one document")
+	} else if builtIn(e.Name) != nil {
+		r.refuseNew(Error{
+			Line: f.at.line, Column: f.at.column,
+			Message: fmt.Sprintf("entity %q is built in, and takes no rules", e.Name), Hint: "delete this document; its keys get their verdicts with no rule",
+		})
+		return
 	}
 	set.add(e)
 

@@ -4,6 +4,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -33,17 +34,22 @@ func (s *Set) Entity(name string) *Entity {
 	if s == nil {
 		return nil
 	}
-	if name == event.NotesEntity {
-		return notesEntity
-	}
-	if name == event.ProcessEntity {
-		return processEntity
-	}
-	return s.byName[name]
+	return cmp.Or(builtIn(name), s.byName[name])
 }
 
 // These are in every set, and have no rules.
 var notesEntity, processEntity = &Entity{Name: event.NotesEntity}, &Entity{Name: event.ProcessEntity}
+
+// builtIn returns the one of those that has a name, or nil.
+func builtIn(name string) *Entity {
+	switch name {
+	case event.NotesEntity:
+		return notesEntity
+	case event.ProcessEntity:
+		return processEntity
+	}
+	return nil
+}
 
 // Entities lists the entities in the order of the file. s may be nil.
 func (s *Set) Entities() []*Entity {

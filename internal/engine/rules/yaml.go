@@ -120,11 +120,7 @@ func (r *reader) document(start, end int) (bodies []ast.Node) {
 		return nil
 	}
 	for _, m := range misreadings(tokens) {
-		if r.allowance.stored {
-			r.lapses = append(r.lapses, m)
-		} else {
-			r.report(place{m.Line, m.Column}, m.Message, m.Hint)
-		}
+		r.refuseNew(m)
 	}
 	file, err := parser.Parse(tokens, 0, parser.AllowDuplicateMapKey())
 	if err != nil {
@@ -309,4 +305,13 @@ func (r *reader) locate(n ast.Node, offset int) place {
 		}
 	}
 	return at
+}
+
+// refuseNew reports a mistake that an earlier release let pass. In a stored file it is only a lapse.
+func (r *reader) refuseNew(m Error) {
+	if r.allowance.stored {
+		r.lapses = append(r.lapses, m)
+	} else {
+		r.report(place{m.Line, m.Column}, m.Message, m.Hint)
+	}
 }
