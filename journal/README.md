@@ -118,6 +118,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [lending-a-ring](lending-a-ring.md) | How a Go program emits with no wake-up, and a node reads its rings once in a beat. | current |
 | [limits-at-the-edge](limits-at-the-edge.md) | Three wrong verdicts that no system avoids, and seven that only seemed so. | current |
 | [rings-in-three-languages](rings-in-three-languages.md) | How Python, Node.js and Java write rings, what they kept for programs with no drainer, and what an emit costs. | current |
+| [adoption-by-pumps](adoption-by-pumps.md) | How a library delivers a dead neighbour's ring in bounded memory. | current |
 | [pools-of-processes](pools-of-processes.md) | How a flow passes between Python's processes. | partly superseded by [last-events-at-sigterm](last-events-at-sigterm.md) |
 | [last-events-at-sigterm](last-events-at-sigterm.md) | How a library sends its last events at a `SIGTERM` that has no handler. | holds only with no drainer; see [rings-in-three-languages](rings-in-three-languages.md) |
 | [cursors-in-the-cluster](cursors-in-the-cluster.md) | Why the cluster stores how far a topic has been read. | current, but for its upgrades |

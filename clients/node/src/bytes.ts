@@ -87,3 +87,7 @@ export function compareText(a: string, b: string): number {
   // Below the surrogates, UTF-16 has the order of UTF-8.
   return x < 0xd800 && y < 0xd800 ? Math.sign(x - y) : Buffer.compare(Buffer.from(a), Buffer.from(b));
 }
+
+export function uints(...values: number[]): Buffer {
+  return values.reduce((all, value) => all.uint(value), new Writer(24)).bytes();
+}

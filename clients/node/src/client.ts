@@ -350,7 +350,7 @@ export class Client {
   }
 
   /** Waits until the ring is settled up to a position, which it finds once all is in the ring. */
-  #deliver(timeoutMs: number, findTarget: () => number): Promise<void> {
+  #deliver(timeoutMs: number, findTarget: () => number, andNeighbours = false): Promise<void> {
     const [ledger, { watchers }] = [this.#ledger, this.#pump];
     if (ledger.closed) return Promise.reject(new Error(CLOSED));
     return new Promise((resolve, reject) => {
@@ -368,7 +368,7 @@ export class Client {
           target = findTarget();
           this.#pump.hurry();
         }
-        if (ledger.ring.progress.settled >= target) resolve();
+        if (ledger.ring.progress.settled >= target && !(andNeighbours && this.#pump.isAdopting)) resolve();
         else if (ledger.closed) reject(new Error(CLOSED));
         else if (timeout.aborted) reject(new Error(`rove: ${this.#unanswered()} after ${timeoutMs} ms`));
         else return;
@@ -409,7 +409,8 @@ export class Client {
     try {
       this.#notes.endAll();
       if (!ledger.closed) await this.#deliver(timeoutMs, () => ledger.end());
-      if (this.#pump.isConnected) await this.flush(Math.min(timeoutMs, FAREWELL_MS)).catch(() => {});
+      const farewellMs = Math.min(timeoutMs, FAREWELL_MS);
+      if (this.#pump.isConnected) await this.#deliver(farewellMs, () => ledger.ring.tail, true).catch(() => {});
       this.#pump.discardFile();
     } finally {
       ledger.close();

@@ -5,9 +5,11 @@ import { encodeEvent, type Hello, Kind, MAX_EVENT_BYTES, retainOf, type StampedE
 import { KeyTable } from "./keys.js";
 import { Notes } from "./notes.js";
 import { RoveError, type Settings } from "./options.js";
-import { Ring } from "./ring.js";
+import { OVERHEAD, Ring } from "./ring.js";
 
 export const CLOSED = "rove: the client is closed";
+/** Notices that lie so close are counted together. */
+const RUN_BYTES = 4096;
 
 /** What emitting made of an event. One that was dropped on the spot uses up its ID all the same. */
 export interface Receipt extends EventID {
@@ -31,6 +33,9 @@ export class Ledger {
   readonly #keys: KeyTable;
   readonly #unnamed = new UnnamedDrops();
   readonly #noticeLimit: number;
+  /** The bytes of notices and notes that are not free, and that take nothing from the buffer. */
+  #apart = 0;
+  readonly #runs: { end: number; size: number }[] = [];
   #reported = 0;
   /** Where the latest end begins, and where the ring ended with it. */
   #end = { at: 0, tail: -1 };
@@ -43,7 +48,8 @@ export class Ledger {
     this.ring = new Ring(settings);
     this.#noticeLimit = settings.bufferBytes + settings.dropBytes;
     // A note that finds no room makes its readers unsure once this process has forgotten it.
-    const store = (payload: Buffer): unknown => this.closed || this.ring.append(Kind.notes, payload, this.#noticeLimit);
+    const store = (payload: Buffer): unknown =>
+      this.closed || this.#append(Kind.notes, payload) || this.#appendApart(Kind.notes, payload);
     this.notes = new Notes(settings.process, store, onNotes);
     this.#keys = new KeyTable(settings.process, settings.keys);
   }
@@ -95,7 +101,31 @@ export class Ledger {
     if (attrs instanceof Error) return `the attributes are not JSON: ${attrs.message}`;
     const data = encodeEvent(event, attrs);
     if (data.length > MAX_EVENT_BYTES) return `an event passes the limit of ${MAX_EVENT_BYTES} bytes`;
-    return this.ring.append(Kind.events, data, this.settings.bufferBytes) ? "" : "the buffer is full";
+    return this.#append(Kind.events, data) ? "" : "the buffer is full";
+  }
+
+  /** Appends a record if the buffer has room. */
+  #append(kind: number, payload: Buffer): boolean {
+    return this.ring.append(kind, payload, this.settings.bufferBytes + (this.#apart && this.#countApart()));
+  }
+
+  /** Uses the room for notices. If they could use the buffer, they would take all that is freed in an overload. */
+  #appendApart(kind: number, payload: Buffer): boolean {
+    const [size, { dropBytes }] = [OVERHEAD + payload.length, this.settings];
+    if (this.#countApart() + size > dropBytes) return false;
+    this.ring.append(kind, payload);
+    this.#apart += size;
+    const [last, end] = [this.#runs.at(-1), this.ring.tail];
+    const isClose = last && Math.floor(last.end / RUN_BYTES) === Math.floor(end / RUN_BYTES);
+    if (isClose) [last.end, last.size] = [end, last.size + size];
+    else this.#runs.push({ end, size });
+    return true;
+  }
+
+  #countApart(): number {
+    this.ring.look();
+    while (this.#runs[0] && this.#runs[0].end <= this.ring.progress.free) this.#apart -= this.#runs.shift()!.size;
+    return this.#apart;
   }
 
   /** Stores a notice in an event's place, or failing that puts its key in the filter. */
@@ -108,7 +138,7 @@ export class Ledger {
     }
     const notice = encodeEvent({ ...event, type: "", after: [], hint: 0, resumes: false, dropped: true }, "");
     if (notice.length > MAX_EVENT_BYTES || !event.entity || !event.key) return; // no monitor can have such a name
-    if (this.ring.append(Kind.events, notice, this.#noticeLimit)) return;
+    if (this.#appendApart(Kind.events, notice)) return;
     this.counts.filtered++;
     this.#unnamed.add(event.entity, event.key);
     this.ring.listEntities([...this.#unnamed.unreported.keys()]);
@@ -128,6 +158,11 @@ export class Ledger {
 
   get isSettled(): boolean {
     return this.ring.progress.settled >= this.ring.tail && this.counts.dropped === this.#reported;
+  }
+
+  /** Whether the last record is an end, and all before that are settled. */
+  get isOver(): boolean {
+    return this.ring.tail === this.#end.tail && this.ring.progress.settled >= this.#end.at;
   }
 
   /** Says that the process may vanish now, and returns the position of that record. */

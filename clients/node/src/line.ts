@@ -1,13 +1,17 @@
 import http from "node:http";
 import https from "node:https";
 import type { Duplex } from "node:stream";
-import { encodeFrame, type Frame, FrameReader } from "./frames.js";
+import { uints } from "./bytes.js";
+import { encodeFrame, type Frame, FrameReader, Kind } from "./frames.js";
 import type { Settings } from "./options.js";
+import { now } from "./ring.js";
 
 /** What a line needs of its socket. */
 export interface Socket {
   readonly writableLength: number;
-  write(data: Buffer): unknown;
+  write(data: Buffer, done?: () => void): unknown;
+  /** Writes a poll whose time it reads only then, if it may have to wait for its connection. */
+  poll?(rest: Buffer): void;
   destroy(): unknown;
   /** Passes on what has come, if that needs no event loop. */
   catchUp?(): void;
@@ -47,11 +51,10 @@ export class Line {
   readonly #frames = new FrameReader();
   readonly #unwritten: Buffer[] = [];
 
-  /** A dialled line has the index of its URL, and one that is for a dead neighbour's ring has its stem. */
+  /** A dialled line has the index of its URL. */
   constructor(
     private readonly keeper: Keeper,
     readonly index?: number,
-    readonly orphan = "",
   ) {}
 
   dial(node: URL, settings: Settings): void {
@@ -92,9 +95,16 @@ export class Line {
     this.#unwritten.push(encodeFrame(kind, parts));
   }
 
-  flush(): void {
+  /** Adds a poll, given what follows its time. */
+  poll(rest: Buffer): void {
+    if (!this.socket?.poll) return this.write(Kind.poll, uints(now()), rest);
+    this.flush();
+    this.socket.poll(rest);
+  }
+
+  flush(done?: () => void): void {
     const frames = this.#unwritten.splice(0);
-    if (frames.length > 0) this.socket?.write(frames.length > 1 ? Buffer.concat(frames) : frames[0]!);
+    if (frames.length > 0) this.socket?.write(frames.length > 1 ? Buffer.concat(frames) : frames[0]!, done);
   }
 
   close(): void {

@@ -1,9 +1,9 @@
-import { readFileSync } from "node:fs";
 import { performance } from "node:perf_hooks";
 import { clearTimeout, setTimeout } from "node:timers";
 import { isMainThread } from "node:worker_threads";
-import { malformed, Writer } from "./bytes.js";
-import { courierFor, courierIsStarting, deadAmong } from "./courier.js";
+import { Adopter, type Search } from "./adopter.js";
+import { malformed, uints } from "./bytes.js";
+import { courierFor, courierIsStarting } from "./courier.js";
 import { HAS_NO_THREADS, noteDial, pause } from "./exit.js";
 import { decodeEvent, decodeHello, decodeQuestions, type Frame, Kind } from "./frames.js";
 import type { Ledger } from "./ledger.js";
@@ -11,18 +11,15 @@ import { type Keeper, Line, upgradeFor } from "./line.js";
 import { RoveError, type Settings } from "./options.js";
 import { now, PROGRESS_BYTES, type Ring } from "./ring.js";
 import { MIN_PATIENCE_MS, Rota } from "./rota.js";
-import { attempt, isDead, ofOwnThreads, removeFiles } from "./spool.js";
+import { removeFiles } from "./spool.js";
 
 const [TICK_MS, PROBE_TICKS] = [250, 4];
-/** How long a drainer gets to find a new ring. */
-const GRACE_MS = 100;
+/** How long a drainer gets to find a new ring, and how long a process with no URL lives on for one that it needs. */
+const [GRACE_MS, HOPE_MS] = [100, 3500];
 /** How long a process whose events are delivered waits for its end and its neighbours' rings, and any for its thread. */
 export const [FAREWELL_MS, START_MS] = [2000, 10_000];
-const [MAX_ADOPTIONS, ADOPTION_MS] = [4, 30_000];
 const [FIRST_BYTES, FRAME_BYTES, MAX_UNWRITTEN] = [256 << 10, 1 << 20, 16 << 20];
 const PROBLEMS = [undefined, "dropped", "refused"] as const;
-
-const uints = (...values: number[]): Buffer => values.reduce((all, value) => all.uint(value), new Writer(24)).bytes();
 
 /** Keeps a ring's lines. While no drainer reads the ring's file, it copies the bytes to a node. With nothing to do it sets no timer. */
 export class Pump implements Keeper {
@@ -33,12 +30,14 @@ export class Pump implements Keeper {
   #lines: Line[] = [];
   #local: Line | undefined;
   #claimed: Line | undefined;
-  #orphans: string[] = [];
+  readonly #adopter: Adopter;
+  readonly #began = performance.now();
   /** A drainer may yet come in time to spare it a dial. */
   #hopeful: boolean;
   /** What it must have freed by the next look, while this thread is too busy to accept its line. */
   #owed = 0;
   #exiting = false;
+  #hasAdopted = false;
   #want = 0;
   #ticks = 0;
   #stride = 1;
@@ -51,16 +50,21 @@ export class Pump implements Keeper {
     private readonly ledger: Ledger,
     private readonly settings: Settings,
   ) {
-    const { file } = (this.#ring = ledger.ring);
-    this.#hopeful = !!file?.expectsDrainer;
+    const { file, place } = (this.#ring = ledger.ring);
+    this.#hopeful = !!(file && place?.expectsDrainer);
+    this.#adopter = new Adopter(
+      settings,
+      () => this.#where(),
+      () => this.#step(),
+    );
     this.#rota = new Rota(settings.nodes.length, performance.now() + (this.#hopeful ? GRACE_MS : 0));
-    if (file) file.onConnection = (socket) => this.#add(new Line(this)).attach(socket.unref());
+    this.#ring.onConnection = (socket) => this.#add(new Line(this)).attach(socket.unref());
     this.#step();
   }
 
   /** The one in use, and perhaps one that tries the first node again. */
   get #dialled(): Line[] {
-    return this.#lines.filter((line) => line.index !== undefined && !line.orphan);
+    return this.#lines.filter((line) => line.index !== undefined);
   }
 
   get #line(): Line | undefined {
@@ -70,6 +74,12 @@ export class Pump implements Keeper {
   get #needsNode(): boolean {
     const isServed = this.#local && (this.#local.waited ?? 0) < MIN_PATIENCE_MS;
     return this.settings.nodes.length > 0 && !isServed && this.#dialled.length === 0;
+  }
+
+  /** A drainer that reads this ring sees to the others beside it. */
+  #where(): Search {
+    const [{ place }, index] = [this.#ring, this.#dialled[0]?.index];
+    return { prefixes: place ? [index === undefined ? "" : place.prefix, place.strays] : [], index: index ?? 0 };
   }
 
   /** Follows a change of the ring or the notes. What is written to a socket outlives a signal, and a thread that blocks. */
@@ -87,6 +97,7 @@ export class Pump implements Keeper {
   }
 
   #stepBy(time: number): void {
+    if (this.#awaitsDrainer) this.#timer?.ref();
     if (time >= this.#stepAt || this.ledger.closed) return;
     clearTimeout(this.#timer);
     this.#stepAt = time;
@@ -94,7 +105,15 @@ export class Pump implements Keeper {
       () => [(this.#stepAt = Infinity), this.#step()],
       Math.max(Math.ceil(time - performance.now()), 0),
     );
-    if (!this.#hopeful) this.#timer.unref(); // the drainer may have the secret for tokens that are waiting
+    if (!this.#awaitsDrainer) this.#timer.unref();
+  }
+
+  /** One may take blocks that are in memory, or have the secret for tokens that are waiting. */
+  get #awaitsDrainer(): boolean {
+    if (!this.#hopeful) return false;
+    const { nodes, sealer } = this.settings;
+    const isNeeded = nodes.length > 0 || sealer.waiters.length > 0 || this.#ring.inMemory > 0;
+    return isNeeded && performance.now() < this.#began + HOPE_MS;
   }
 
   #catchUp(): void {
@@ -121,15 +140,21 @@ export class Pump implements Keeper {
     this.#ticks = (this.#ticks % PROBE_TICKS) + this.#stride;
     if (this.#ticks >= PROBE_TICKS) this.ledger.notes.probe();
     this.ledger.storeDrops();
-    this.#ring.file?.mend();
+    this.#mend();
     if (this.#skipsPoll()) return;
     for (const line of this.#lines) {
       // It does not count the time that has passed, so that a pause of this process blames nobody.
       if (line.waited !== undefined && !courierIsStarting()) line.waited += TICK_MS;
-      const patienceMs = line.orphan ? ADOPTION_MS : this.#rota.patienceMs;
-      if (line.index !== undefined && (line.waited ?? 0) >= patienceMs) line.fail("it did not answer in time");
+      if (line.index !== undefined && (line.waited ?? 0) >= this.#rota.patienceMs)
+        line.fail("it did not answer in time");
       else if (line.socket && (line === this.#local || this.#dialled.includes(line))) this.#poll(line);
     }
+  }
+
+  /** A drainer that has the file needs no name for it. */
+  #mend(): void {
+    this.#ring.file?.mend();
+    if (!this.#local && !this.ledger.isOver) this.#ring.mend();
   }
 
   /** A progress that moves in the file is as good as an answer, and the next tick is left out. */
@@ -148,7 +173,7 @@ export class Pump implements Keeper {
   #poll(line: Line): void {
     line.want = this.#want;
     line.waited ??= 0;
-    line.write(Kind.poll, uints(now(), line.want > this.#ring.progress.settled ? line.want : 0));
+    line.poll(uints(line.want > this.#ring.progress.settled ? line.want : 0));
   }
 
   #add(line: Line): Line {
@@ -170,18 +195,10 @@ export class Pump implements Keeper {
     }
     if (this.#needsNode && time >= rota.dialAt) this.#dial(rota.next);
     else if (mayReturn && rota.mayReturn(time)) this.#dial(0);
-    while (
-      dialled[0]?.socket &&
-      this.#orphans.length > 0 &&
-      this.#lines.filter((line) => line.orphan).length < MAX_ADOPTIONS
-    ) {
-      const stem = this.#orphans.pop()!;
-      if (this.#lines.every((line) => line.orphan !== stem)) this.#dial(dialled[0].index!, stem);
-    }
   }
 
-  #dial(index: number, orphan = ""): void {
-    const [line, node] = [this.#add(new Line(this, index, orphan)), this.settings.nodes[index]!];
+  #dial(index: number): void {
+    const [line, node] = [this.#add(new Line(this, index)), this.settings.nodes[index]!];
     [line.waited, this.#hopeful] = [0, false];
     noteDial(0);
     if (this.#exiting || !isMainThread) line.socket = courierFor(line, upgradeFor(node, this.settings));
@@ -190,25 +207,16 @@ export class Pump implements Keeper {
   }
 
   #greet(line: Line): void {
-    if (line.orphan) {
-      const data = attempt(() => readFileSync(`${line.orphan}.ring`));
-      if (!data) return this.#hangUp([line]); // another process has delivered it
-      this.#poll(line);
-      for (let at = 0; at < data.length; at += FRAME_BYTES) line.write(Kind.file, data.subarray(at, at + FRAME_BYTES));
-      return line.write(Kind.file);
-    }
     this.#hangUp(this.#dialled.filter((other) => other !== line));
     this.#ring.look();
-    line.write(Kind.open, this.#ring.header, Buffer.from(this.#ring.file?.neighbourhood ?? ""));
+    line.write(Kind.open, this.#ring.header, Buffer.from(this.#ring.place?.neighbourhood ?? ""));
     [line.waited, line.room] = [undefined, this.#ring.progress.free + FIRST_BYTES];
     this.#poll(line);
   }
 
   #look(line: Line): void {
     line.write(Kind.look); // if this process ends before it has looked, so does the line
-    for (const stem of (!this.#exiting && this.#ring.file?.neighbours()) || []) {
-      void isDead(stem).then((dead) => dead && [this.#orphans.push(stem), this.#step()]);
-    }
+    if (!this.#exiting) void this.#adopter.search();
   }
 
   opened(line: Line): void {
@@ -229,11 +237,7 @@ export class Pump implements Keeper {
     for (const frame of frames) {
       if (frame.kind === Kind.goodbye)
         throw new Error(`it ended the line: ${JSON.stringify(frame.payload.toString())}`);
-      if (!line.orphan) this.#take(line, frame);
-      else if (frame.kind === Kind.delivered) {
-        removeFiles(line.orphan);
-        this.#hangUp([line]);
-      }
+      this.#take(line, frame);
     }
     this.#step();
   }
@@ -245,7 +249,7 @@ export class Pump implements Keeper {
     else if (kind === Kind.secret) settings.sealer.inform(payload.toString());
     else if (kind === Kind.acked) settings.onAck?.(decodeEvent(payload));
     else if (kind === Kind.look) this.#look(line);
-    else if (kind === Kind.roll && ledger.storeDrops()) line.write(Kind.tail, payload, uints(this.#ring.tail));
+    else if (kind === Kind.roll && ledger.storeDrops()) line.write(Kind.tail, payload, uints(this.#ring.tail, now()));
     else if (kind === Kind.problem) {
       settings.onError(new RoveError(PROBLEMS[payload[0]!] ?? "connection", payload.toString("utf8", 1)));
     } else if (kind === Kind.again) {
@@ -259,6 +263,7 @@ export class Pump implements Keeper {
   #welcome(line: Line, payload: Buffer): void {
     this.ledger.greet(decodeHello(payload));
     if (line.index !== undefined) return;
+    if (!this.#local) void this.#adopter.search();
     [this.#local, this.#rota.next, this.#hopeful] = [line, 0, false];
     this.#timer?.unref();
     this.#poll(line);
@@ -291,8 +296,12 @@ export class Pump implements Keeper {
   leave(position: number, deadline: number): boolean {
     const ring = this.#ring;
     while (this.#hopeful && !ring.look() && performance.now() < this.#rota.dialAt) pause(1);
+    this.#mend();
     const isDrained = this.#local || this.settings.nodes.length === 0 || (this.#hopeful && ring.look());
-    if (isDrained && ring.inMemory === 0) return true;
+    if (isDrained && ring.inMemory === 0) {
+      this.#adoptLast(performance.now() + FAREWELL_MS);
+      return true;
+    }
     if (HAS_NO_THREADS || this.settings.nodes.length === 0) {
       this.#step(); // which is the only way out, though no answer will be read
       return ring.progress.settled >= position;
@@ -301,7 +310,6 @@ export class Pump implements Keeper {
       this.#rota.next = this.#dialled[0]?.index ?? this.#rota.next;
       this.#hangUp(this.#lines); // which nothing reads any more
     }
-    const neighbours = (!this.#exiting && isMainThread && ring.file?.neighbours()) || [];
     [this.#exiting, this.#want] = [true, ring.tail];
     const began = performance.now();
     for (this.#catchUp(); courierIsStarting() && performance.now() < began + START_MS;) pause(1);
@@ -310,20 +318,27 @@ export class Pump implements Keeper {
       return done();
     };
     if (!waitUntil(() => ring.progress.settled >= position, deadline + performance.now() - began)) return false;
-    const isThrough = (): boolean =>
-      !this.#line || (this.ledger.isSettled && this.#lines.every((line) => !line.orphan));
     const farewellBy = performance.now() + FAREWELL_MS;
-    this.#orphans.push(...ofOwnThreads(neighbours), ...deadAmong(neighbours, farewellBy));
-    this.#catchUp();
-    waitUntil(isThrough, farewellBy);
+    this.#adoptLast(farewellBy);
+    waitUntil(() => !this.#line || this.ledger.isSettled, farewellBy);
     this.discardFile();
     return true;
+  }
+
+  #adoptLast(deadline: number): void {
+    if (isMainThread && !HAS_NO_THREADS && !this.#hasAdopted) this.#adopter.leave(deadline);
+    this.#hasAdopted = true;
+  }
+
+  get isAdopting(): boolean {
+    return !this.#adopter.isThrough;
   }
 
   /** Removes a file whose records are all delivered, unless the cluster has yet to hear of its end. */
   discardFile(): void {
     const { file } = this.#ring;
-    if (file && (this.ledger.isSettled || this.ledger.counts.connects === 0)) removeFiles(file.stem);
+    const { isOver, isSettled, counts } = this.ledger;
+    if (file && isOver && (isSettled || counts.connects === 0)) removeFiles(file.stem);
   }
 
   /** Whether it has a line on which the end can be sent now. */
@@ -333,6 +348,7 @@ export class Pump implements Keeper {
 
   stop(): void {
     clearTimeout(this.#timer);
+    this.#adopter.stop();
     this.#hangUp(this.#lines);
     for (const watcher of this.watchers) watcher();
   }

@@ -1,15 +1,27 @@
 // The records of one client, as docs/reference/ring.md gives them.
 import { createHmac, randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
+import type { Socket } from "node:net";
 import { crc32 } from "node:zlib";
 import { Writer } from "./bytes.js";
 import { RoveError, type Settings } from "./options.js";
+import { addressOf, findPlace, type Place } from "./place.js";
 import { bootID } from "./seal.js";
-import { addressOf, HEADER_BYTES, RingFile, SLOT_BYTES } from "./spool.js";
+import { HEADER_BYTES, RingFile, SLOT_BYTES } from "./spool.js";
 
 const [NUMBER_BYTES, HEAD_BYTES, TIME_BYTES] = [8, 8, 8];
-const BLOCK_BYTES = SLOT_BYTES - NUMBER_BYTES;
-const At = { salt: 8, flags: 12, inMemory: 17, drained: 64, pumped: 192, greeting: 320, entities: 2048 } as const;
+/** What a record takes beside its payload. */
+export const OVERHEAD = HEAD_BYTES + TIME_BYTES + 1;
+export const BLOCK_BYTES = SLOT_BYTES - NUMBER_BYTES;
+export const At = {
+  salt: 8,
+  flags: 12,
+  inMemory: 17,
+  drained: 64,
+  pumped: 192,
+  greeting: 320,
+  entities: 2048,
+} as const;
 const PROGRESS_FIELDS = ["free", "settled", "read", "room", "acked", "conflicts", "dropped", "refused"] as const;
 export const PROGRESS_BYTES = 128;
 
@@ -33,7 +45,7 @@ function decodeProgress(data: Buffer): Progress {
   return Object.fromEntries(PROGRESS_FIELDS.map((name, i) => [name, Number(data.readBigUInt64LE(8 * i))])) as Progress;
 }
 
-function nameClock(): string {
+export function nameClock(): string {
   try {
     return `${bootID()}\n${readFileSync("/proc/self/timens_offsets", "utf8")}`.trimEnd();
   } catch {
@@ -58,7 +70,9 @@ export class Ring {
   tail = 0;
   /** The greatest of each number that any drainer has given. */
   readonly progress = decodeProgress(Buffer.alloc(PROGRESS_BYTES));
+  place: Place | undefined;
   file: RingFile | undefined;
+  onConnection: (socket: Socket) => void = () => {};
   /** Counts the blocks that are neither free nor in the file. */
   inMemory = 0;
   readonly header: Buffer;
@@ -67,17 +81,55 @@ export class Ring {
   readonly #spare: number[] = [];
 
   constructor(
-    settings: Settings,
+    private readonly settings: Settings,
     private readonly salt = randomBytes(4).readUInt32LE(),
   ) {
     const { spool, onError } = settings;
     this.header = encodeHeader(settings, salt, nameClock());
+    const error = this.#makeFile();
+    if (!error || !spool) return;
+    onError(
+      new RoveError("connection", `events are kept in memory, since ${spool} can hold no ring: ${error.message}`),
+    );
+  }
+
+  #makeFile(): Error | undefined {
+    if (this.settings.spool === "off") return undefined;
     try {
-      if (spool !== "off") this.file = new RingFile(settings, this.header);
+      const place = (this.place = findPlace(this.settings));
+      const stem = place.prefix + this.settings.process;
+      this.file = new RingFile(place, stem, this.header, (socket) => this.onConnection(socket));
+      return undefined;
     } catch (error) {
-      const message = `events are kept in memory, since ${spool} can hold no ring: ${(error as Error).message}`;
-      if (spool) onError(new RoveError("connection", message));
+      return error as Error;
     }
+  }
+
+  /** Makes the file anew if no drainer could find it, and moves the blocks that are in memory there. */
+  mend(): void {
+    if (this.file && !this.file.isLinked) this.#leaveFile(this.file);
+    if (!this.file) this.#makeFile();
+    for (const [number, block] of this.inMemory > 0 ? this.#blocks : []) {
+      if (typeof block === "number") continue;
+      const slot = this.#findSlot();
+      if (slot === undefined) return;
+      this.file!.write(block, slot + NUMBER_BYTES);
+      this.#blocks.set(number, this.#number(slot, number));
+      this.#countMemory(-1);
+    }
+  }
+
+  #leaveFile(file: RingFile): void {
+    this.look();
+    for (const [number, block] of this.#blocks) {
+      if (typeof block !== "number") continue;
+      const copy = Buffer.allocUnsafe(BLOCK_BYTES);
+      file.read(copy, block);
+      this.#blocks.set(number, copy);
+      this.#countMemory(1);
+    }
+    this.#spare.length = 0;
+    this.close();
   }
 
   /** Lets go of the file, and leaves it to others. */
@@ -93,11 +145,11 @@ export class Ring {
 
   /** Returns false if the record would end more than `limit` past the free bytes. */
   append(kind: number, payload: Buffer = Buffer.alloc(0), limit = Infinity): boolean {
-    const record = Buffer.allocUnsafe(HEAD_BYTES + TIME_BYTES + 1 + payload.length);
+    const record = Buffer.allocUnsafe(OVERHEAD + payload.length);
     if (this.used + record.length > limit) this.look();
     if (this.used + record.length > limit) return false;
     putWide(record, now(), HEAD_BYTES)[HEAD_BYTES + TIME_BYTES] = kind;
-    record.set(payload, HEAD_BYTES + TIME_BYTES + 1);
+    record.set(payload, OVERHEAD);
     this.#add(record);
     return true;
   }
@@ -135,12 +187,22 @@ export class Ring {
 
   #addBlock(number: number): Buffer | number {
     this.look();
-    const slot = this.#spare.shift() ?? this.file?.addSlot();
+    const slot = this.#findSlot();
     if (slot === undefined) this.#countMemory(1);
-    else this.file!.write(putWide(Buffer.alloc(NUMBER_BYTES), number + 1, 0), slot);
-    const block = slot === undefined ? Buffer.allocUnsafe(BLOCK_BYTES) : slot + NUMBER_BYTES;
+    // It is zeroed, since all of it may come to lie in a file.
+    const block = slot === undefined ? Buffer.alloc(BLOCK_BYTES) : this.#number(slot, number);
     this.#blocks.set(number, block);
     return block;
+  }
+
+  #findSlot(): number | undefined {
+    return this.#spare.shift() ?? this.file?.addSlot();
+  }
+
+  /** Gives a slot to a block, and returns where that begins. */
+  #number(slot: number, number: number): number {
+    this.file!.write(putWide(Buffer.alloc(NUMBER_BYTES), number + 1, 0), slot);
+    return slot + NUMBER_BYTES;
   }
 
   #countMemory(change: number): void {

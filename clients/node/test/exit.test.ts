@@ -2,10 +2,14 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync } from "node:fs";
-import { createConnection } from "node:net";
+import { createServer } from "node:http";
+import { createConnection, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
+import { Reader } from "../src/bytes.js";
+import { type Frame, FrameReader, Kind } from "../src/frames.js";
+import { now } from "../src/ring.js";
 import { eventually, FakeNode, Result, serve, spool } from "./fake.js";
 
 /** Runs a program that emits one event with default options and never closes its client. It returns standard error. */
@@ -441,4 +445,28 @@ test("a worker's import runs no code in the main thread, and adds nothing to its
     process.stdout.write(String(process.listenerCount("exit") - before));`;
   const { stdout, stderr } = await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program]);
   assert.deepEqual([stdout, stderr], ["0", ""]);
+});
+
+test("a program with no URL ends although no drainer comes", { timeout: 60_000 }, async (t) => {
+  const directory = spool(t);
+  await runAndEnd(`emit("paid");`, []);
+  assert.equal(readdirSync(directory).filter((name) => name.endsWith(".ring")).length, 1);
+});
+
+test("a worker thread reads the time for its first poll only once its node has answered", async (t) => {
+  const server = createServer();
+  const library = JSON.stringify(new URL("../src/index.js", import.meta.url));
+  const task = `import(${library}).then(({ Client }) => {
+    new Client({ nodes: ["${await serve(t, server)}"] }).emit("parcel", "P1", "paid");
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
+  });`;
+  const worker = new Worker(task, { eval: true });
+  const [, socket] = (await once(server, "upgrade")) as [unknown, Socket];
+  t.after(() => [socket.destroy(), worker.terminate()]);
+  const [answeredAt, reader, frames] = [now(), new FrameReader(), [] as Frame[]];
+  socket.on("data", (chunk: Buffer) => frames.push(...reader.push(chunk)));
+  socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-ring/1\r\n\r\n");
+  await eventually(() => frames.length > 1);
+  assert.deepEqual([frames[0]!.kind, frames[1]!.kind], [Kind.open, Kind.poll]);
+  assert.ok(new Reader(frames[1]!.payload).uint() >= answeredAt);
 });

@@ -58,7 +58,8 @@ class Bell:
 
     def ring(self) -> None:
         with contextlib.suppress(OSError):  # it is ringing already, or closed
-            self._clapper.send(b"!")
+            if not self.is_lost:  # or else its closing has rung
+                self._clapper.send(b"!")
 
     def hush(self) -> None:
         with contextlib.suppress(OSError):
@@ -72,6 +73,9 @@ class Bell:
             self.ring()
 
     def close(self) -> None:
+        if self.is_lost:
+            self.socket.detach()
+            self._clapper.detach()
         self._closed = True
         self.ring_soon()
         self._clapper.close()

@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from collections import deque
 from collections.abc import Callable
 from time import monotonic
 
@@ -11,9 +12,12 @@ from ._frames import MAX_EVENT_BYTES, NOTICE, RESUMES, Hello, Kind, encode_event
 from ._keys import KeyState, KeyTable
 from ._notes import Notes
 from ._reports import Reports
-from ._ring import Ring
+from ._ring import OVERHEAD, Ring
 from ._settings import Settings
 from ._token import FORGOTTEN, NOTHING, Clock, Name
+
+_RUN_BYTES = 4096
+"""Notices that lie so close are counted together."""
 
 
 @dataclasses.dataclass(slots=True)
@@ -50,6 +54,10 @@ class Ledger:
         self.closed = False
         self._settings, self._reports = settings, reports
         self._notice_limit = settings.buffer_bytes + settings.drop_bytes
+        self._apart = 0
+        """The bytes of notices and notes that are not free, and that take nothing from the buffer."""
+        self._runs: deque[tuple[int, int]] = deque()
+        """Where each run of those ends, and its size."""
         self._keys = KeyTable(process, settings.keys)
         self._unnamed = UnnamedDrops()
         self._reported = 0
@@ -91,9 +99,33 @@ class Ledger:
             self._drop(state, seq, f"the attributes of {type!r} are not JSON: {attrs}")
         elif len(data) > MAX_EVENT_BYTES:
             self._drop(state, seq, f"an event passes the limit of {MAX_EVENT_BYTES} bytes")
-        elif not self.ring.append(Kind.EVENTS, data, self._settings.buffer_bytes):
+        elif not self._store(Kind.EVENTS, data):
             self._drop(state, seq, "the buffer is full")
         return {state.source: seq}, hello.node
+
+    def _store(self, kind: Kind, payload: bytes) -> bool:
+        """Appends a record if the buffer has room."""
+        if not self._apart:
+            return self.ring.append(kind, payload, self._settings.buffer_bytes)
+        return self.ring.append(kind, payload, self._settings.buffer_bytes + self._count_apart())
+
+    def _store_apart(self, kind: Kind, payload: bytes) -> bool:
+        """Uses the room for notices. If they could use the buffer, they would take all that is freed in an overload."""
+        size = OVERHEAD + len(payload)
+        if self._count_apart() + size > self._settings.drop_bytes:
+            return False
+        self.ring.append(kind, payload)
+        self._apart += size
+        if self._runs and self._runs[-1][0] // _RUN_BYTES == self.ring.tail // _RUN_BYTES:
+            size += self._runs.pop()[1]
+        self._runs.append((self.ring.tail, size))
+        return True
+
+    def _count_apart(self) -> int:
+        self.ring.look()
+        while self._runs and self._runs[0][0] <= self.ring.progress.free:
+            self._apart -= self._runs.popleft()[1]
+        return self._apart
 
     def _drop(self, state: KeyState, seq: int, cause: str) -> None:
         """Stores a notice in an event's place, or failing that puts its key in the filter."""
@@ -104,15 +136,15 @@ class Ledger:
         notice = encode_event(NOTICE, state.subject, seq, "", 0, NOTHING, "")
         if self.closed or len(notice) > MAX_EVENT_BYTES or not all(state.name):  # no monitor can have such a name
             return
-        if not self.ring.append(Kind.EVENTS, notice, self._notice_limit):
+        if not self._store_apart(Kind.EVENTS, notice):
             self.counts.filtered += 1
             self._unnamed.add(state.name)
             self.ring.list_entities(self._unnamed.unreported)
 
     def _store_notes(self, payload: bytes) -> None:
         """A note that finds no room makes its readers unsure once this process has forgotten it."""
-        if not self.closed:
-            self.ring.append(Kind.NOTES, payload, self._notice_limit)
+        if not (self.closed or self._store(Kind.NOTES, payload)):
+            self._store_apart(Kind.NOTES, payload)
 
     def store_drops(self) -> bool:
         """Appends the count and the filters of drops, and returns whether they had room."""
@@ -132,6 +164,11 @@ class Ledger:
     @property
     def is_settled(self) -> bool:
         return self.ring.progress.settled >= self.ring.tail and not self.owes_drops
+
+    @property
+    def is_over(self) -> bool:
+        """Whether the last record is an end, and all before that are settled."""
+        return self.ring.tail == self._end[1] and self.ring.progress.settled >= self._end[0]
 
     def end(self) -> int:
         """Says that the process may vanish now, and returns the position of that record."""

@@ -14,6 +14,7 @@ from typing import Any, Self
 from urllib.parse import SplitResult
 
 from ._frames import Kind, encode_frame, take_frames
+from ._orphans import Orphan
 from ._settings import Settings, port_of
 from ._threads import NATIVE, start_thread
 
@@ -34,8 +35,8 @@ class Line:
         self.index: int | None = None
         """Which of the URLs was dialled, if one was."""
         self.host = ""
-        self.orphan = ""
-        """The stem of the dead neighbour's ring that it is for, if any."""
+        self.orphan: Orphan | None = None
+        """The dead neighbour's ring that it is for, if any."""
         self.waited: float | None = None
         """How long an answer has been owed."""
         self.patience = 0.0

@@ -7,7 +7,7 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Protocol
 
 from ._family import FAMILY
@@ -59,6 +59,8 @@ class Process:
         self._watched: bool | None = None
         """Whether the process knew that it was spawned when multiprocessing was last watched."""
         self._is_guarded = False
+        self.awaits_task = False
+        """This is a pool's worker, which the pool may end at any moment with nothing amiss."""
         self._was_threadless = uwsgi_forbids_threads()
 
     def notice_fork(self, forks_again: bool = False) -> None:
@@ -71,7 +73,7 @@ class Process:
         if self._has_left and not IN_HOOK.get():  # or else an `on_error` that emits would never end
             self.leave()
         elif self._was_threadless and uwsgi_forbids_threads() and not IN_HOOK.get():
-            self._secure(self.residents)
+            self._secure(lambda sender: sender.leave(EXIT_SECONDS, for_good=False))
 
     def before_emit(self) -> None:
         self.notice_fork()
@@ -134,9 +136,9 @@ class Process:
                 with contextlib.suppress(AttributeError, RuntimeError):
                     threading._register_atexit(process.leave)  # type: ignore[attr-defined]
                 with contextlib.suppress(AttributeError):
-                    from ._worker import before_each_result
+                    from ._worker import around_each_task
 
-                    before_each_result(process._end_task)
+                    process.awaits_task = around_each_task(process._begin_task, process._end_task)
             util.Finalize(None, process._leave_child, exitpriority=-1000)
 
         util.register_after_fork(self, watch)
@@ -168,14 +170,21 @@ class Process:
             self._has_left = True
         return True
 
-    def _end_task(self) -> None:
-        """The pool may end its worker next. The parent then delivers the rings that are in files."""
-        self._secure([it for it in self.residents if it.sender.ring.in_memory and not self._is_guarded])
+    def _begin_task(self) -> None:
+        self.awaits_task = False
+        self.review_guard()
 
-    def _secure(self, residents: Iterable[Resident]) -> None:
+    def _end_task(self) -> None:
+        """The pool may end its worker next. With no guard, the parent then delivers the rings that are in files."""
+        self.awaits_task = True
+        self.review_guard()
+        if not self._is_guarded:
+            self._secure(lambda sender: not sender.ring.in_memory or sender.flush(EXIT_SECONDS))
+
+    def _secure(self, deliver: Callable[["Sender"], bool]) -> None:
         """Serves a process that may have no later chance. It does not wait each time in an outage."""
-        senders = [resident.sender for resident in residents] if time.monotonic() >= self._impatient_until else []
-        if not all(sender.leave(EXIT_SECONDS, for_good=False) for sender in senders):
+        senders = [resident.sender for resident in self.residents] if time.monotonic() >= self._impatient_until else []
+        if not all(map(deliver, senders)):
             self._impatient_until = time.monotonic() + 10 * EXIT_SECONDS
 
     def before_fork(self) -> None:
@@ -193,6 +202,9 @@ class Process:
             self.notice_fork()
             if self._sigterm:
                 self._sigterm.after_fork()
+            with LOCK:
+                for resident in self.residents:
+                    resident.sender.expect_orphan()
         finally:
             with contextlib.suppress(RuntimeError):  # uWSGI can run this hook alone
                 LOCK.release()

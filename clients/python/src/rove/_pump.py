@@ -4,28 +4,30 @@ import contextlib
 import functools
 import math
 import selectors
-from pathlib import Path
 from time import monotonic
 
 from ._bell import Bell
-from ._bytes import Malformed, uint
-from ._family import FAMILY
+from ._bytes import Malformed, text, uint
 from ._frames import Kind, decode_hello, decode_questions
 from ._ledger import Ledger
 from ._line import Line
 from ._notes import OpenNote
+from ._orphans import Orphan, Orphans, dead_rings
 from ._reports import Code, Reports
-from ._ring import PROGRESS_BYTES, now
+from ._ring import name_clock, now
 from ._rota import MIN_PATIENCE, Rota
 from ._settings import Settings
-from ._spool import remove_files
+from ._spool import PROGRESS_BYTES, SLOT_BYTES, remove_files
 from ._threads import LOCK
 
 TICK = 0.25
 _GRACE, _HOPE = 0.1, 2.0
 """How long a drainer gets to find a new ring before the pump dials, and before SIGTERM is made to wait."""
 _PROBE_TICKS = 4
-_MAX_ADOPTIONS, _ADOPTION_SECONDS = 4, 30.0
+_ADOPTION_SECONDS = 30.0
+"""How long a line for a dead neighbour's ring may stand still."""
+_IN_ORDER = 1
+"""Begins such a line, in the place of a poll's `want`."""
 _FRAME_BYTES, _MAX_UNWRITTEN = 1 << 20, 16 << 20
 _PROBLEMS: dict[bytes, Code] = {b"\1": "dropped", b"\2": "refused"}
 
@@ -39,8 +41,7 @@ class Pump:
     def __init__(self, settings: Settings, ledger: Ledger, reports: Reports) -> None:
         self.unopened: list[OpenNote] = []
         """The notes of sealed tokens that wait for the cluster's secret."""
-        self.should_look = False
-        """A neighbour may have died."""
+        self.orphans = Orphans()
         self.will_look = False
         """A new record need not ring the bell."""
         self._settings, self._ledger, self._ring, self._reports = settings, ledger, ledger.ring, reports
@@ -57,12 +58,15 @@ class Pump:
     def bell(self) -> Bell:
         self._began = monotonic()
         self._rota.dial_at = self._began + _GRACE * self.expects_drainer
+        self.orphans.search_within(0 if self._ring.place and self._ring.place.strays else math.inf)
         return Bell()
 
     @property
     def is_drained(self) -> bool:
         """Whether another process reads all of the ring, or is the only one that can."""
-        return bool(self._local or not self._settings.nodes) and not (self._ring.in_memory or self._has_lost_file)
+        file = self._ring.file
+        is_found = self._local or (not self._settings.nodes and file and file.is_linked())
+        return bool(is_found) and not self._ring.in_memory
 
     @property
     def _has_lost_file(self) -> bool:
@@ -70,8 +74,9 @@ class Pump:
 
     @property
     def expects_drainer(self) -> bool:
-        file = self._ring.file
-        return bool(file and file.expects_drainer) and not self._ring.in_memory and monotonic() < self._began + _HOPE
+        ring = self._ring
+        is_found = ring.file and ring.place and ring.place.expects_drainer
+        return bool(is_found) and not ring.in_memory and monotonic() < self._began + _HOPE
 
     @property
     def _dialled(self) -> list[Line]:
@@ -82,12 +87,19 @@ class Pump:
     def _line(self) -> Line | None:
         return next(iter(self._dialled), self._local)
 
+    @property
+    def _may_adopt(self) -> bool:
+        return bool(self._settings.nodes and self._line and self._line.is_open)
+
+    def is_through_adopting(self) -> bool:
+        has_work = monotonic() >= self.orphans.search_at or self.orphans.waiting or self._adopted
+        return not (self._may_adopt and has_work)
+
     def is_through(self) -> bool:
         """Whether it has delivered all that it has, or has no line and no cause to wait for one."""
         if not (self._line and self._line.is_open):
-            return self._rota.failures > 0 or not (self._ring.file and any(self._ring.file.dead_neighbours()))
-        is_adopting = any(line.orphan for line in self._lines) or (self.should_look and not self._local)
-        return self._ledger.is_settled and not is_adopting
+            return self._rota.failures > 0 or not (self._settings.nodes and any(dead_rings(self._prefixes)))
+        return self._ledger.is_settled and self.is_through_adopting()
 
     def ask_for(self, position: int) -> None:
         """Has the drainer say as soon as the records before it are settled."""
@@ -95,16 +107,13 @@ class Pump:
             self._want = position
             self.bell.ring()
 
-    def end_in_pool(self) -> None:
-        """A pool ends a worker whose records are settled with no wait, so those must include the end."""
-        if FAMILY.in_pool and self._ring.tail and not self._local:
-            self._ledger.end()
-
     def start_over(self) -> None:
         self._hang_up(self._dialled)
         self.will_look = False
 
     def close(self) -> None:
+        if "bell" in vars(self) and self.bell.is_lost:
+            self._forget_lines()
         self._hang_up(self._lines)
         if "bell" in vars(self):
             self.bell.close()
@@ -121,6 +130,8 @@ class Pump:
         if self.bell.is_lost or self._has_lost_file:
             self._replace_descriptors()
             return
+        if self.bell.socket in ready:
+            self.bell.hush()
         if (file := self._ring.file) and file.listener in ready:
             with contextlib.suppress(BlockingIOError, ConnectionError):
                 self._lines.append(Line.accept(file.listener))
@@ -136,19 +147,24 @@ class Pump:
                     self._send(line)
             except (OSError, Malformed) as error:
                 self._fail(line, error)
-        if self.should_look:
+        if self._may_adopt:
             self._adopt()
 
     def _replace_descriptors(self) -> None:
         """Follows a daemon's closing of them all, which rings the bell."""
         with LOCK:
-            for line in self._lines:
-                if line.socket:
-                    line.socket.detach()
-            self._hang_up(self._lines)
+            self._forget_lines()
             self.bell.replace()
-            self._ring.move()
+            if self._ring.file and not self._ring.file.reopen():
+                self._ring.leave_file()
         self.bell.ring()
+
+    def _forget_lines(self) -> None:
+        """Closes nothing, since their numbers may be the program's by now."""
+        for line in self._lines:
+            if line.socket:
+                line.socket.detach()
+        self._hang_up(self._lines)
 
     def _wait(self, deadline: float) -> list[object]:
         """Returns what can be read."""
@@ -165,11 +181,9 @@ class Pump:
                 if line.socket and line.events:
                     selector.register(line.socket, line.events, line)
             deadline = min(deadline, self._tick_at, self._rota.dial_at if self._needs_node else math.inf)
+            deadline = min(deadline, self.orphans.search_at if self._may_adopt else math.inf)
             found = selector.select(None if deadline == math.inf else deadline - began)
-        ready = [key.data for key, events in found if events & selectors.EVENT_READ]
-        if self.bell.socket in ready:
-            self.bell.hush()
-        return ready
+        return [key.data for key, events in found if events & selectors.EVENT_READ]
 
     def _tick(self) -> None:
         self._tick_at, self._ticks = math.inf, self._ticks % _PROBE_TICKS + self._stride
@@ -178,8 +192,9 @@ class Pump:
         with LOCK:
             if self._ticks >= _PROBE_TICKS:
                 self._ledger.notes.probe()
-            if self._ledger.store_drops():
-                self.end_in_pool()
+            self._ledger.store_drops()
+            if not (self._local or self._ledger.is_over):  # a drainer that has the file needs no name for it
+                self._ring.mend()
             if self._skips_poll():
                 return
         for line in list(self._lines):
@@ -220,32 +235,33 @@ class Pump:
         elif len(dialled) == 1 and dialled[0].index and rota.may_return(monotonic()):
             self._lines.append(Line.dial(self._settings, 0, rota.patience, self.bell.ring))
 
+    @property
+    def _adopted(self) -> list[str]:
+        return [line.orphan.stem for line in self._lines if line.orphan]
+
+    @property
+    def _prefixes(self) -> list[str]:
+        """Those of the neighbours' stems. A drainer that reads this ring sees to the others beside it."""
+        place, is_served = self._ring.place, self._line is self._local is not None
+        return list(filter(None, ["" if is_served else place.prefix, place.strays])) if place else []
+
     def _adopt(self) -> None:
         """Dials one more line for each dead neighbour."""
-        if not ((line := self._line) and line.is_open and line.index is not None):
-            return
-        self.should_look = False
-        for stem in self._ring.file.dead_neighbours() if self._ring.file else ():
-            orphans = [other.orphan for other in self._lines if other.orphan]
-            if len(orphans) == _MAX_ADOPTIONS:
-                break
-            if stem not in orphans:
-                self._lines.append(Line.dial(self._settings, line.index, _ADOPTION_SECONDS, self.bell.ring))
-                self._lines[-1].orphan = stem
+        if self.orphans.waiting or monotonic() >= self.orphans.search_at:
+            index = self._dialled[0].index if self._dialled else None
+            for orphan in self.orphans.next(self._prefixes, self._adopted):
+                self._lines.append(Line.dial(self._settings, index or 0, _ADOPTION_SECONDS, self.bell.ring))
+                self._lines[-1].orphan = orphan
                 self.bell.ring()
 
     def _open(self, line: Line) -> bool:
         if not line.connect():
             return False
         if line.orphan:
-            data = Path(line.orphan + ".ring").read_bytes()
-            self._poll(line)
-            for start in range(0, len(data), _FRAME_BYTES):
-                line.write(Kind.FILE, data[start : start + _FRAME_BYTES])
-            line.write(Kind.FILE)
+            line.write(Kind.POLL, uint(now()) + uint(_IN_ORDER) + text(name_clock()))
         else:
             self._hang_up([other for other in self._dialled if other is not line])
-            line.write(Kind.OPEN, self._ring.header + (self._ring.file.neighbourhood if self._ring.file else b""))
+            line.write(Kind.OPEN, self._ring.header + (self._ring.place.neighbourhood if self._ring.place else b""))
             line.waited = None
             self._poll(line)
         return True
@@ -254,23 +270,34 @@ class Pump:
         if line is self._line and line.index is not None:
             self._reports.add("connection", f"node {line.host}: {cause}")
             self._rota.fail(line.index, monotonic())
+        elif line.orphan:
+            self.orphans.failed(line.orphan)
         self._hang_up([line])
 
     def _receive(self, line: Line, kind: int, payload: bytes) -> None:
         if kind == Kind.GOODBYE:
             raise ConnectionError(f"it ended the line: {payload.decode(errors='replace')!r}")
-        if kind == Kind.DELIVERED and line.orphan:
-            remove_files(line.orphan)
-            self.should_look = True
-            raise ConnectionError("it has served its purpose")
         if kind == Kind.QUESTIONS:
             for question in decode_questions(payload):
                 if line.unwritten < _MAX_UNWRITTEN:  # or else the node asks again
                     with LOCK:
                         line.write(Kind.REPLIES, self._ledger.notes.reply(question))
-        elif not line.orphan:
+        elif line.orphan:
+            self._take_for(line.orphan, line, kind, payload)
+        else:
             with LOCK:
                 self._take(line, kind, payload)
+
+    def _take_for(self, orphan: Orphan, line: Line, kind: int, payload: bytes) -> None:
+        line.waited = 0
+        if kind == Kind.PROGRESS and len(payload) == PROGRESS_BYTES:
+            orphan.store(payload)
+        elif kind == Kind.ROLL:
+            line.write(Kind.TAIL, payload + uint(0) + uint(now()))
+        elif kind == Kind.DELIVERED:
+            remove_files(orphan.stem)
+            self.orphans.delivered()
+            raise ConnectionError("it has served its purpose")
 
     def _take(self, line: Line, kind: int, payload: bytes) -> None:
         ledger = self._ledger
@@ -292,10 +319,10 @@ class Pump:
         elif kind == Kind.PROBLEM:
             self._reports.add(_PROBLEMS.get(payload[:1], "connection"), payload[1:].decode(errors="replace"))
         elif kind == Kind.LOOK:
-            self.should_look = True
+            self.orphans.search_within(0)
             line.write(Kind.LOOK)  # if this process ends before it has looked, so does the line
         elif kind == Kind.ROLL and ledger.store_drops():
-            line.write(Kind.TAIL, payload + uint(self._ring.tail))
+            line.write(Kind.TAIL, payload + uint(self._ring.tail) + uint(now()))
 
     def _advance(self, line: Line, payload: bytes) -> None:
         if len(payload) != PROGRESS_BYTES:
@@ -317,7 +344,12 @@ class Pump:
                 pass
             if self._want > max(line.want, self._ring.progress.settled):
                 self._poll(line)
+        unwritten = line.unwritten
         line.flush()
+        if line.orphan:
+            line.waited = 0 if line.unwritten < unwritten else line.waited
+            while line.unwritten < 2 * SLOT_BYTES and (piece := next(line.orphan.pieces, None)) is not None:
+                line.write(Kind.FILE, piece)
 
     def _copy(self, line: Line) -> bool:
         """Sends one frame of the ring's bytes, and returns whether it had any."""

@@ -3,7 +3,6 @@
 import contextlib
 import hmac
 import math
-import mmap
 import os
 import struct
 from collections import deque
@@ -14,17 +13,19 @@ from typing import NamedTuple
 from zlib import crc32
 
 from ._bytes import text, uint
+from ._place import Place, address_of
 from ._reports import Reports
 from ._seal import boot_id
 from ._settings import Settings
-from ._spool import ASLEEP_AT, HEADER_BYTES, SLOT_BYTES, RingFile, address_of
+from ._spool import ASLEEP_AT, DRAINED_AT, HEADER_BYTES, IN_MEMORY_AT, PROGRESS_BYTES, PUMPED_AT, SLOT_BYTES, RingFile
 
 _NUMBER, _HEAD, _BODY, _PROGRESS = map(struct.Struct, ("<Q", "<II", "<QB", "<8Q"))
 _BLOCK_BYTES = SLOT_BYTES - _NUMBER.size
-_IN_MEMORY_AT, _DRAINED_AT, _PUMPED_AT, _GREETING_AT, _ENTITIES_AT = 17, 64, 192, 320, 2048
-PROGRESS_BYTES = 128
+OVERHEAD = _HEAD.size + _BODY.size
+"""What a record takes beside its payload."""
+_GREETING_AT, _ENTITIES_AT = 320, 2048
 
-_Block = tuple[mmap.mmap | bytearray, int]
+_Block = tuple[memoryview | bytearray, int]
 """What holds a block, and where it begins there."""
 
 
@@ -43,7 +44,7 @@ def now() -> int:
     return monotonic_ns() // 1000
 
 
-def _name_clock() -> str:
+def name_clock() -> str:
     with contextlib.suppress(OSError):
         return f"{boot_id()}\n{Path('/proc/self/timens_offsets').read_text()}".rstrip()
     return boot_id()
@@ -63,13 +64,14 @@ class Ring:
         self.tail = 0
         self.progress = Progress()
         """The greatest of each number that any drainer has given."""
+        self.place: Place | None = None
         self.file: RingFile | None = None
         self.is_open = False
         self.in_memory = 0
         """Counts the blocks that are neither free nor in the file."""
         self._settings, self._process, self._reports = settings, process, reports
         self._salt = int.from_bytes(os.urandom(4))
-        self._header: mmap.mmap | bytearray = bytearray(HEADER_BYTES)
+        self._header: memoryview | bytearray = bytearray(HEADER_BYTES)
         self._blocks: dict[int, _Block] = {}
         self._spare: deque[_Block] = deque()
 
@@ -77,32 +79,50 @@ class Ring:
         """Makes the file, which a child that never uses its client is spared."""
         if not self.is_open:
             self.is_open = True
-            self._make_file(self._process, encode_header(self._settings, self._process, self._salt, _name_clock()))
-
-    def _make_file(self, name: str, header: bytearray) -> None:
-        self._header, self.file, spool = header, None, self._settings.spool
-        try:
-            if spool != "off":
-                self.file = RingFile(self._settings, name, bytes(header))
-                self._header = self.file.memory
-        except (OSError, ImportError, AttributeError) as error:
-            if spool:
+            self._header = encode_header(self._settings, self._process, self._salt, name_clock())
+            if (error := self._make_file()) and (spool := self._settings.spool):
                 self._reports.add("connection", f"events are kept in memory, since {spool} can hold no ring: {error}")
 
-    def move(self) -> None:
-        """Goes on in a new file. The old one has lost its socket, so a drainer removes it as a dead writer's."""
+    def _make_file(self) -> Exception | None:
+        settings = self._settings
+        try:
+            if settings.spool != "off":
+                self.place = Place(settings)
+                most = 3 * (settings.buffer_bytes + settings.drop_bytes)
+                self.file = RingFile(self.place, self._process, self.header, most)
+                self._header = self.file.memory
+                self._header[IN_MEMORY_AT] = self.in_memory > 0  # a signal's handler may have appended meanwhile
+        except (OSError, ImportError, AttributeError) as error:
+            return error
+        return None
+
+    def mend(self) -> None:
+        """Makes the file anew if no drainer could find it, and moves the blocks that are in memory there."""
+        if self.file and not self.file.is_linked():
+            self.leave_file()
         if not self.file:
-            return
-        self.file.forget()
+            self._make_file()
+        for number, (memory, _) in sorted(self._blocks.items()) if self.in_memory else ():
+            if isinstance(memory, bytearray):
+                if not (slot := self._find_slot()):
+                    break
+                self._move(number, slot)
+
+    def leave_file(self) -> None:
+        """Goes on in memory. If the file is still there, it says so."""
         self.look()
-        blocks, self._blocks, self.in_memory = self._blocks, {}, 0
+        for number, (memory, _) in list(self._blocks.items()):
+            if isinstance(memory, memoryview):
+                self._move(number, (bytearray(SLOT_BYTES), _NUMBER.size))
         self._spare.clear()
-        header = bytearray(self.header)
-        header[_IN_MEMORY_AT] = 0
-        self._make_file(f"{self._process}.{os.urandom(3).hex()}", header)
-        for number, (old, begin) in blocks.items():
-            memory, start = self._add_block(number)
-            memory[start : start + _BLOCK_BYTES] = old[begin : begin + _BLOCK_BYTES]
+        self.close()
+
+    def _move(self, number: int, block: _Block) -> None:
+        (old, begin), (memory, start) = self._blocks[number], block
+        self._count_memory(block, 1)
+        memory[start : start + _BLOCK_BYTES], self._blocks[number] = old[begin : begin + _BLOCK_BYTES], block
+        _NUMBER.pack_into(memory, start - _NUMBER.size, number + 1)
+        self._count_memory((old, begin), -1)
 
     def close(self) -> None:
         """Lets go of the file, and leaves it to others."""
@@ -152,22 +172,24 @@ class Ring:
     def _add_block(self, number: int) -> _Block:
         self.open()
         self.look()
-        if self._spare:
-            block = self._spare.popleft()
-        elif self.file and (offset := self.file.add_slot()):
-            block = self.file.memory, offset + _NUMBER.size
-        else:
-            block = bytearray(SLOT_BYTES), _NUMBER.size
+        block = self._find_slot() or (bytearray(SLOT_BYTES), _NUMBER.size)
         memory, start = kept = self._blocks.setdefault(number, block)
         if kept is block:
             self._count_memory(block, 1)
             _NUMBER.pack_into(memory, start - _NUMBER.size, number + 1)
         return kept
 
+    def _find_slot(self) -> _Block | None:
+        if self._spare:
+            return self._spare.popleft()
+        if self.file and (offset := self.file.add_slot()):
+            return self.file.memory, offset + _NUMBER.size
+        return None
+
     def _count_memory(self, block: _Block, change: int) -> None:
         if isinstance(block[0], bytearray):
             self.in_memory += change
-            self._header[_IN_MEMORY_AT] = self.in_memory > 0
+            self._header[IN_MEMORY_AT] = self.in_memory > 0
 
     def read(self, start: int, end: int) -> bytes:
         """Bytes that are not free."""
@@ -181,13 +203,13 @@ class Ring:
 
     def look(self) -> None:
         """Takes the progress in the file. A flush goes by its line, where any problems come first."""
-        self._advance(Progress(*_PROGRESS.unpack_from(self._header, _DRAINED_AT))._replace(settled=0))
+        self._advance(Progress(*_PROGRESS.unpack_from(self._header, DRAINED_AT))._replace(settled=0))
 
     def take(self, data: bytes) -> Progress:
         """Takes a progress that has come on a line. The header keeps the furthest, since a new line begins there."""
         self._advance(progress := Progress(*_PROGRESS.unpack_from(data)))
         if progress.free == self.progress.free:
-            self._header[_PUMPED_AT : _PUMPED_AT + PROGRESS_BYTES] = data
+            self._header[PUMPED_AT : PUMPED_AT + PROGRESS_BYTES] = data
         return progress
 
     def _advance(self, progress: Progress) -> None:
@@ -197,7 +219,7 @@ class Ring:
         for number in range(earlier.free // _BLOCK_BYTES, self.progress.free // _BLOCK_BYTES):
             if block := self._blocks.pop(number, None):
                 self._count_memory(block, -1)
-                if isinstance(block[0], mmap.mmap):
+                if isinstance(block[0], memoryview):
                     self._spare.append(block)
 
     def list_entities(self, entities: Collection[str]) -> None:

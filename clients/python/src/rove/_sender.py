@@ -36,10 +36,17 @@ class Sender:
 
     @property
     def is_at_risk(self) -> bool:
-        """Whether a SIGTERM should wait. A pool uses it to end stuck tasks, so there it waits only for records."""
-        if self.pump.is_drained or self.pump.expects_drainer:
+        """Whether a SIGTERM should wait. A pool uses it to end stuck tasks, so in one it waits only for records."""
+        if self.pump.is_drained or (self.pump.expects_drainer and not PROCESS.awaits_task):
             return False
-        return not self.ledger.is_settled or (not FAMILY.in_pool and (self.ring.tail > 0 or self.notes.calls > 0))
+        in_task = FAMILY.in_pool and not PROCESS.awaits_task
+        return not self.ledger.is_settled or (not in_task and (self.ring.tail > 0 or self.notes.calls > 0))
+
+    def expect_orphan(self) -> None:
+        """Follows a fork, in the parent. The caller holds the lock."""
+        if self._thread and self.ring.place:
+            self.pump.orphans.follow_fork()
+            self.pump.bell.ring_soon()
 
     def wake(self) -> None:
         """Follows a change of the ring or the notes. The caller holds the lock."""
@@ -63,24 +70,26 @@ class Sender:
 
     def flush(self, timeout: float) -> bool:
         """Returns whether all events and ended calls so far were accounted for in time."""
-
-        def target() -> int:
-            self.pump.end_in_pool()
-            return self.ring.tail
-
-        return self._deliver(monotonic() + timeout, target, may_hand_over=False)
+        return self._deliver(monotonic() + timeout, lambda: self.ring.tail, may_hand_over=False)
 
     def leave(self, timeout: float, for_good: bool, may_hand_over: bool = True) -> bool:
         """`flush` for a process that may vanish next, and need not wait for what a drainer will deliver."""
         if self._stopped or not self.ring.is_open:
             return True
-        deadline, self.pump.should_look = monotonic() + timeout, True
+        deadline = monotonic() + timeout
+        if not self.pump.is_drained:
+            self.pump.orphans.search_within(0)
         if not self._deliver(deadline, self.ledger.end, may_hand_over):
             return False
+        deadline = min(deadline, monotonic() + _FAREWELL_SECONDS)
         if not (may_hand_over and self.pump.is_drained):
-            self._wait_until(self.pump.is_through, min(deadline, monotonic() + _FAREWELL_SECONDS))
-            if for_good and self.ring.file and (self.ledger.is_settled or not self.ledger.counts.connects):
-                remove_files(self.ring.file.stem)
+            self._wait_until(self.pump.is_through, deadline)
+            with LOCK:
+                is_heard = self.ledger.is_settled or not self.ledger.counts.connects
+                if for_good and self.ring.file and self.ledger.is_over and is_heard:
+                    remove_files(self.ring.file.stem)
+        elif not self.pump.is_through_adopting():
+            self._wait_until(self.pump.is_through_adopting, deadline)
         return True
 
     def _deliver(self, deadline: float, find_target: Callable[[], int], may_hand_over: bool) -> bool:

@@ -1,6 +1,8 @@
 package rove.client;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +12,8 @@ import java.util.Map;
  */
 final class Ledger {
   private static final long COMPLAINT_GAP = 1000;
+  /** Notices that lie so close are counted together. */
+  private static final long RUN_BYTES = 4096;
 
   final Ring ring;
   /** That of the node last connected to. */
@@ -19,6 +23,9 @@ final class Ledger {
   private final Settings settings;
   private final KeyTable keys;
   private final UnnamedDrops unnamed = new UnnamedDrops();
+  private final Deque<Run> runs = new ArrayDeque<>();
+  /** The bytes of notices and notes that are not free, and that take nothing from the buffer. */
+  private long apart;
   private long quietUntil;
   private long emitted;
   private long dropped;
@@ -27,6 +34,8 @@ final class Ledger {
   /** Where the latest end begins, and where the ring ended with it. */
   private long endAt;
   private long endedTail = -1;
+
+  private record Run(long end, long size) { }
 
   Ledger(Settings settings) {
     this.settings = settings;
@@ -68,7 +77,31 @@ final class Ledger {
   private String store(byte[] event) {
     if (closed) return "the client is closed";
     if (event.length > Event.MAX_BYTES) return "an event passes the limit of " + Event.MAX_BYTES + " bytes";
-    return ring.append(Frame.EVENTS, event, settings.bufferBytes()) ? null : "the buffer is full";
+    return append(Frame.EVENTS, event) ? null : "the buffer is full";
+  }
+
+  /** Appends a record if the buffer has room. */
+  private boolean append(int kind, byte[] payload) {
+    return ring.append(kind, payload, settings.bufferBytes() + (apart == 0 ? 0 : countApart()));
+  }
+
+  /** Uses the room for notices. If they could use the buffer, they would take all that is freed in an overload. */
+  private boolean appendApart(int kind, byte[] payload) {
+    long size = Ring.OVERHEAD + payload.length;
+    if (countApart() + size > settings.noticeLimit() - settings.bufferBytes()) return false;
+    ring.append(kind, payload);
+    boolean close = !runs.isEmpty() && runs.getLast().end / RUN_BYTES == ring.tail / RUN_BYTES;
+    Run run = new Run(ring.tail, close ? runs.getLast().size + size : size);
+    if (close) runs.removeLast();
+    runs.add(run);
+    apart += size;
+    return true;
+  }
+
+  private long countApart() {
+    ring.look();
+    while (!runs.isEmpty() && runs.getFirst().end <= ring.progress.free()) apart -= runs.removeFirst().size;
+    return apart;
   }
 
   /** Stores a notice in an event's place, or failing that puts its key in the filter. */
@@ -80,7 +113,7 @@ final class Ledger {
     }
     byte[] notice = Event.notice(place.key, new Entry(place.source, place.seq)).encode();
     boolean mayHaveMonitor = notice.length <= Event.MAX_BYTES && !place.key.entity().isEmpty() && !place.key.key().isEmpty();
-    if (closed || !mayHaveMonitor || ring.append(Frame.EVENTS, notice, settings.noticeLimit())) return;
+    if (closed || !mayHaveMonitor || appendApart(Frame.EVENTS, notice)) return;
     filtered++;
     unnamed.add(place.key);
     ring.listEntities(unnamed.entities());
@@ -88,7 +121,7 @@ final class Ledger {
 
   /** A note that finds no room makes its readers unsure once this process has forgotten it. */
   synchronized void storeNotes(byte[] payload) {
-    if (!closed) ring.append(Frame.NOTES, payload, settings.noticeLimit());
+    if (!closed && !append(Frame.NOTES, payload)) appendApart(Frame.NOTES, payload);
   }
 
   /** Appends the count and the filters of drops, and returns whether they had room. */
@@ -106,6 +139,11 @@ final class Ledger {
     return ring.progress.settled() >= ring.tail && dropped == reported;
   }
 
+  /** Whether the last record is an end, and all before that are settled. */
+  boolean isOver() {
+    return ring.tail == endedTail && ring.progress.settled() >= endAt;
+  }
+
   /** Says that the process may vanish now, and returns the position of that record. */
   long end() {
     if (ring.tail > endedTail) {
@@ -120,6 +158,6 @@ final class Ledger {
   void close() {
     if (!closed && ring.inMemory > 0) dropped += stats().buffered();
     closed = true;
-    if (ring.file != null) ring.file.close();
+    ring.close();
   }
 }

@@ -29,10 +29,12 @@ final class Line {
 
   /** Which of the URLs was dialled, or {@link #LOCAL}. */
   final int index;
-  /** The stem of the dead neighbour's ring that it is for, or null. */
-  final String orphan;
+  /** The dead neighbour's ring that it is for, or null. */
+  final Orphan orphan;
   /** Why it has ended, or null. */
   volatile String endedBy;
+  /** Some of that ring has left, or a frame has come, since the pump last cleared this. */
+  volatile boolean moved;
 
   // The rest of what is not private is the pump's.
   boolean open;
@@ -50,7 +52,7 @@ final class Line {
 
   /** Is called on the line's own threads. */
   interface Keeper {
-    void opened(Line line) throws IOException;
+    void opened(Line line);
 
     void receive(Line line, Frame frame) throws IOException;
 
@@ -65,7 +67,7 @@ final class Line {
     void write(byte[] data) throws IOException;
   }
 
-  Line(Keeper keeper, int index, String orphan) {
+  Line(Keeper keeper, int index, Orphan orphan) {
     this.keeper = keeper;
     this.index = index;
     this.orphan = orphan;
@@ -113,14 +115,18 @@ final class Line {
   }
 
   private void read(InputStream in, Sink out) throws IOException {
+    keeper.opened(this);
     writer = start("writer", () -> {
       while (endedBy == null) {
+        byte[] piece = orphan != null && unwritten.isEmpty() ? orphan.next() : null;
+        if (piece != null) send(Frame.FILE, piece);
         byte[] data = unwritten.take();
         out.write(data);
         backlog.addAndGet(-data.length);
+        moved = true;
       }
     });
-    keeper.opened(this);
+    if (endedBy != null) writer.interrupt();
     while (endedBy == null) keeper.receive(this, Frame.read(in));
   }
 

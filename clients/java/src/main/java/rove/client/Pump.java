@@ -5,10 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -20,11 +17,14 @@ final class Pump implements Line.Keeper {
   /** How long a drainer gets to find a new ring. */
   private static final long GRACE = 100;
   private static final int PROBE_TICKS = 4;
-  private static final int MAX_ADOPTIONS = 4;
+  /** How long a line for a dead neighbour's ring may stand still. */
   private static final long ADOPTION_PATIENCE = 30_000;
+  /** Begins such a line, in the place of a poll's {@code want}. */
+  private static final int IN_ORDER = 1;
   /** Bounds how long emitting can be kept from the ledger. */
   private static final int FRAME_BYTES = 256 << 10;
 
+  final Orphans orphans = new Orphans();
   /** The position that a flush waits for. */
   long want;
   /** A node has told the cluster's secret, and the notes that waited for it are in the ring. */
@@ -36,7 +36,6 @@ final class Pump implements Line.Keeper {
   private final Notes notes;
   private final Runnable onChange;
   private final Rota rota;
-  private final List<String> orphans = new ArrayList<>();
   private List<Line> lines = List.of();
   private Line local;
   private Line claimed;
@@ -53,23 +52,35 @@ final class Pump implements Line.Keeper {
     this.onChange = onChange;
     ring = ledger.ring;
     rota = new Rota(settings.nodes().size());
-    rota.dialAt = ring.file != null && ring.file.expectsDrainer ? Time.now() + GRACE : 0;
+    rota.dialAt = ring.file != null && ring.place.expectsDrainer ? Time.now() + GRACE : 0;
+    if (ring.place != null && ring.place.strays != null) orphans.searchNow();
   }
 
   /** Whether another process reads all of the ring, or is the only one that can. */
   boolean isDrained() {
-    return (local != null || settings.nodes().isEmpty()) && ring.inMemory == 0;
+    return (local != null || settings.nodes().isEmpty() && ring.file != null && ring.file.isLinked()) && ring.inMemory == 0;
   }
 
   /** Whether a new record can wait for the next tick. */
   boolean willLook() {
-    return isDrained() && line() == local && tickAt < Time.NEVER;
+    return line() == local && tickAt < Time.NEVER && isDrained();
   }
 
   /** Whether it has delivered all that it has, or has no line for that. */
   boolean isThrough() {
-    boolean adopting = line() != local && (!orphans.isEmpty() || lines.stream().anyMatch(line -> line.orphan != null));
-    return line() == null || !line().open || ledger.isSettled() && !adopting;
+    return line() == null || !line().open || ledger.isSettled() && isThroughAdopting();
+  }
+
+  boolean isThroughAdopting() {
+    return !mayAdopt() || !orphans.hasWork() && adopted().isEmpty();
+  }
+
+  private boolean mayAdopt() {
+    return !settings.nodes().isEmpty() && line() != null && line().open;
+  }
+
+  private List<String> adopted() {
+    return lines.stream().filter(line -> line.orphan != null).map(line -> line.orphan.stem).toList();
   }
 
   /** The one in use, and perhaps one that tries the first node again. */
@@ -124,7 +135,8 @@ final class Pump implements Line.Keeper {
     for (Line line : lines) waiting |= line.isDialled() && line.waited >= 0;
     if (waiting || notes.anyOpen() || !ledger.isSettled()) tickAt = Math.min(tickAt, now + TICK * stride);
     ledger.notifyAll();
-    return more ? now : Math.min(tickAt, needsNode() ? rota.dialAt : Time.NEVER);
+    long until = Math.min(tickAt, mayAdopt() ? orphans.searchAt : Time.NEVER);
+    return more ? now : Math.min(until, needsNode() ? rota.dialAt : Time.NEVER);
   }
 
   private void tick() {
@@ -132,13 +144,11 @@ final class Pump implements Line.Keeper {
     ticks = ticks % PROBE_TICKS + stride;
     if (ticks >= PROBE_TICKS && notes.anyOpen()) ledger.storeNotes(notes.probe());
     ledger.storeDrops();
-    try {
-      if (ring.file != null) ring.file.mend();
-    } catch (IOException e) {
-      settings.errors().report(RoveException.Code.CONNECTION, "the ring has lost its socket: " + e);
-    }
+    mend();
     if (skipsPoll()) return;
     for (Line line : lines) {
+      if (line.orphan != null && line.moved) line.waited = 0;
+      line.moved = false;
       if (line.waited >= 0) line.waited += TICK; // and not the time that has passed, so that a pause blames nobody
       if (line.isDialled() && line.waited >= (line.orphan == null ? rota.patience() : ADOPTION_PATIENCE)) {
         line.end("it did not answer in time");
@@ -146,6 +156,15 @@ final class Pump implements Line.Keeper {
         poll(line);
       }
     }
+  }
+
+  private void mend() {
+    try {
+      if (ring.file != null) ring.file.mend();
+    } catch (IOException e) {
+      settings.errors().report(RoveException.Code.CONNECTION, "the ring has lost its socket: " + e);
+    }
+    if (local == null && !ledger.isOver()) ring.mend(); // a drainer that has the file needs no name for it
   }
 
   /** A progress that moves in the file is as good as an answer, and the next tick is left out. */
@@ -175,6 +194,8 @@ final class Pump implements Line.Keeper {
       String node = settings.nodes().get(line.index).getAuthority();
       settings.errors().report(RoveException.Code.CONNECTION, "node " + node + ": " + line.endedBy);
       rota.fail(line.index, now);
+    } else if (line.orphan != null) {
+      orphans.ended(line.orphan, now);
     }
     hangUp(List.of(line));
   }
@@ -186,11 +207,8 @@ final class Pump implements Line.Keeper {
     } else if (current != local && current.index > 0 && dialled().size() == 1 && rota.mayReturn(now)) {
       add(new Line(this, 0, null)).dial(settings);
     }
-    while (current != local && current.open && !orphans.isEmpty()
-        && lines.stream().filter(line -> line.orphan != null).count() < MAX_ADOPTIONS) {
-      String stem = orphans.remove(0);
-      if (lines.stream().noneMatch(line -> stem.equals(line.orphan))) add(new Line(this, current.index, stem)).dial(settings);
-    }
+    if (!mayAdopt() || !orphans.hasWork()) return;
+    for (Orphan orphan : orphans.next(adopted())) add(new Line(this, Math.max(current.index, 0), orphan)).dial(settings);
   }
 
   /** Sends one frame of the ring's bytes, and returns whether there are more. */
@@ -209,28 +227,37 @@ final class Pump implements Line.Keeper {
     return Math.max(start, line.sent) < end;
   }
 
-  /** Finds the rings of dead neighbours. The caller must not hold the monitor. */
-  void look() {
-    List<String> dead = ring.file == null ? List.of() : ring.file.deadNeighbours();
+  /** Finds the rings of dead neighbours, if that is due. The caller must not hold the monitor. */
+  void search() {
+    List<String> prefixes = new ArrayList<>();
     synchronized (ledger) {
-      dead.stream().filter(stem -> !orphans.contains(stem)).forEach(orphans::add);
+      if (Time.now() < orphans.searchAt || !mayAdopt()) return;
+      orphans.searchAt = Time.NEVER;
+      if (ring.place == null) return;
+      if (line() != local) prefixes.add(ring.place.prefix); // or else its drainer sees to the others beside it
+      if (ring.place.strays != null) prefixes.add(ring.place.strays);
+      orphans.searching = true;
+    }
+    List<String> dead = new ArrayList<>();
+    try {
+      for (String prefix : prefixes) dead.addAll(Orphan.stemsWith(prefix, settings.process()));
+    } finally {
+      synchronized (ledger) {
+        orphans.searching = false;
+        orphans.add(dead);
+      }
     }
   }
 
   @Override
-  public void opened(Line line) throws IOException {
+  public void opened(Line line) {
     if (line.orphan != null) {
-      byte[] data = Files.readAllBytes(Path.of(line.orphan + ".ring"));
-      line.send(Frame.POLL, new Encoder().uint(Ring.now()).uint(0).bytes());
-      for (int at = 0; at < data.length; at += FRAME_BYTES) {
-        line.send(Frame.FILE, Arrays.copyOfRange(data, at, Math.min(at + FRAME_BYTES, data.length)));
-      }
-      line.send(Frame.FILE, new byte[0]);
+      line.send(Frame.POLL, new Encoder().uint(Ring.now()).uint(IN_ORDER).text(Ring.nameClock()).bytes());
     } else if (line.isDialled()) {
       synchronized (ledger) {
         if (line.endedBy != null) return;
         hangUp(dialled().stream().filter(other -> other != line).toList());
-        String neighbourhood = ring.file == null ? "" : ring.file.neighbourhood;
+        String neighbourhood = ring.place == null ? "" : ring.place.neighbourhood;
         line.send(Frame.OPEN, new Encoder().raw(ring.header()).raw(neighbourhood.getBytes(UTF_8)).bytes());
         line.open = true;
         line.waited = 0;
@@ -244,20 +271,29 @@ final class Pump implements Line.Keeper {
     byte[] payload = frame.payload();
     if (frame.kind() == Frame.GOODBYE) throw new ProtocolException("it ended the line: " + Json.of(new String(payload, UTF_8)));
     if (line.orphan != null) {
-      if (frame.kind() != Frame.DELIVERED) return;
-      RingFile.remove(line.orphan);
-      line.end("it has served its purpose");
+      takeForOrphan(line, frame.kind(), payload);
     } else if (frame.kind() == Frame.QUESTIONS) {
       for (Frame.Question question : frame.questions()) {
         if (!line.isClogged()) line.send(Frame.REPLIES, notes.reply(question)); // or else the node asks again
       }
     } else {
       if (frame.kind() == Frame.SECRET) settings.sealer().inform(new String(payload, UTF_8));
-      if (frame.kind() == Frame.LOOK) look();
       synchronized (ledger) {
         if (line.endedBy == null) take(line, frame);
       }
       onChange.run();
+    }
+  }
+
+  private static void takeForOrphan(Line line, int kind, byte[] payload) throws IOException {
+    line.moved = true;
+    if (kind == Frame.PROGRESS && payload.length == Ring.PROGRESS_BYTES) {
+      line.orphan.store(payload);
+    } else if (kind == Frame.ROLL) {
+      line.send(Frame.TAIL, new Encoder().raw(payload).uint(0).uint(Ring.now()).bytes());
+    } else if (kind == Frame.DELIVERED) {
+      RingFile.remove(line.orphan.stem);
+      line.end("it has served its purpose");
     }
   }
 
@@ -271,12 +307,15 @@ final class Pump implements Line.Keeper {
     switch (frame.kind()) {
       case Frame.PROGRESS -> advance(line, payload);
       case Frame.HELLO -> welcome(line, frame.hello());
-      case Frame.LOOK -> line.send(Frame.LOOK, payload);
+      case Frame.LOOK -> {
+        orphans.searchNow();
+        line.send(Frame.LOOK, payload); // if this process ends before it has looked, so does the line
+      }
       case Frame.SECRET -> informed = true;
       case Frame.AGAIN -> ring.appendBody(payload);
       case Frame.PROBLEM -> settings.errors().report(frame.problem(), new String(payload, 1, payload.length - 1, UTF_8));
       case Frame.ROLL -> {
-        if (ledger.storeDrops()) line.send(Frame.TAIL, new Encoder().raw(payload).uint(ring.tail).bytes());
+        if (ledger.storeDrops()) line.send(Frame.TAIL, new Encoder().raw(payload).uint(ring.tail).uint(Ring.now()).bytes());
       }
       default -> { }
     }

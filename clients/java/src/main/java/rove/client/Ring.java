@@ -17,17 +17,21 @@ import java.util.zip.CRC32;
 /** The records of one client, as docs/reference/ring.md gives them. The ledger's monitor guards it. */
 final class Ring {
   static final int PROGRESS_BYTES = 128;
+  static final int BLOCK_BYTES = RingFile.SLOT_BYTES - Long.BYTES;
+  static final int IN_MEMORY_AT = 17;
+  static final int DRAINED_AT = 64;
+  static final int PUMPED_AT = 192;
+  /** What a record takes beside its payload. */
+  static final int OVERHEAD = 17;
 
-  private static final int BLOCK_BYTES = RingFile.SLOT_BYTES - Long.BYTES;
   private static final int HEAD_BYTES = 8;
-  private static final int IN_MEMORY_AT = 17;
-  private static final int DRAINED_AT = 64;
-  private static final int PUMPED_AT = 192;
   private static final int GREETING_AT = 320;
   private static final int ENTITIES_AT = 2048;
 
-  /** It is null if the whole ring is in memory. */
-  final RingFile file;
+  /** It is null if no file was sought, or this system has no place for one. */
+  Place place;
+  /** It is null while the whole ring is in memory. */
+  RingFile file;
   long tail;
   /** The greatest of each number that any drainer has given. */
   Progress progress = Progress.at(ByteBuffer.allocate(PROGRESS_BYTES), 0);
@@ -35,10 +39,11 @@ final class Ring {
   int inMemory;
 
   private final int salt;
-  private final ByteBuffer header;
+  private final Settings settings;
   private final TreeMap<Long, ByteBuffer> slots = new TreeMap<>();
   private final Deque<ByteBuffer> spare = new ArrayDeque<>();
   private final CRC32 crc = new CRC32();
+  private ByteBuffer header;
 
   record Progress(long free, long settled, long read, long room, long acked, long conflicts, long dropped, long refused) {
     static Progress at(ByteBuffer data, int offset) {
@@ -50,12 +55,15 @@ final class Ring {
 
   Ring(Settings settings, int salt) {
     this.salt = salt;
-    byte[] first = encodeHeader(settings, salt, nameClock());
-    file = settings.spool().equals("off") ? null : open(settings, first);
-    header = file == null ? Decoder.littleEndian(first) : file.memory;
+    this.settings = settings;
+    header = Decoder.littleEndian(encodeHeader(settings, salt, nameClock()));
+    Exception failure = makeFile();
+    if (failure == null || settings.spool().isEmpty()) return;
+    settings.errors().report(RoveException.Code.CONNECTION,
+        "events are kept in memory, since " + settings.spool() + " can hold no ring: " + failure.getMessage());
   }
 
-  private static String nameClock() {
+  static String nameClock() {
     try {
       return Sealer.bootId() + "\n" + String.join("\n", Files.readAllLines(Path.of("/proc/self/timens_offsets")));
     } catch (IOException e) {
@@ -63,15 +71,50 @@ final class Ring {
     }
   }
 
-  private static RingFile open(Settings settings, byte[] header) {
+  /** Returns why it could not, or null. */
+  private Exception makeFile() {
+    if (settings.spool().equals("off")) return null;
     try {
-      return new RingFile(settings, header);
-    } catch (IOException | RuntimeException e) {
-      if (settings.spool().isEmpty()) return null;
-      settings.errors().report(RoveException.Code.CONNECTION,
-          "events are kept in memory, since " + settings.spool() + " can hold no ring: " + e.getMessage());
+      place = new Place(settings);
+      file = new RingFile(place, settings, header());
+      header = file.memory;
       return null;
+    } catch (IOException | RuntimeException e) {
+      return e;
     }
+  }
+
+  /** Makes the file anew if no drainer could find it, and moves the blocks that are in memory there. */
+  void mend() {
+    if (file != null && !file.isLinked()) {
+      look();
+      slots.replaceAll((block, slot) -> slot.isDirect() ? move(slot, Decoder.littleEndian(new byte[RingFile.SLOT_BYTES])) : slot);
+      close();
+    }
+    if (file == null) makeFile();
+    if (inMemory == 0) return;
+    for (Map.Entry<Long, ByteBuffer> block : slots.entrySet()) {
+      if (block.getValue().isDirect()) continue;
+      ByteBuffer slot = findSlot();
+      if (slot == null) return;
+      block.setValue(move(block.getValue(), slot));
+    }
+  }
+
+  /** Copies a block from memory to the file, or back. Its number comes last. */
+  private ByteBuffer move(ByteBuffer from, ByteBuffer to) {
+    to.put(Long.BYTES, from, Long.BYTES, BLOCK_BYTES).putLong(0, from.getLong(0));
+    countMemory(to.isDirect() ? -1 : 1);
+    return to;
+  }
+
+  /** Lets go of the file, which a drainer may then cut short. */
+  void close() {
+    if (file == null) return;
+    header = Decoder.littleEndian(header());
+    spare.clear();
+    file.close();
+    file = null;
   }
 
   static byte[] encodeHeader(Settings settings, int salt, String boot) {
@@ -104,7 +147,7 @@ final class Ring {
 
   /** Returns false if the record would end more than a limit past the free bytes. */
   boolean append(int kind, byte[] payload, long limit) {
-    ByteBuffer record = Decoder.littleEndian(new byte[HEAD_BYTES + Long.BYTES + 1 + payload.length]);
+    ByteBuffer record = Decoder.littleEndian(new byte[OVERHEAD + payload.length]);
     if (used() + record.capacity() > limit) look();
     if (used() + record.capacity() > limit) return false;
     store(record.position(HEAD_BYTES).putLong(now()).put((byte) kind).put(payload));
@@ -123,7 +166,7 @@ final class Ring {
     record.putInt(0, size - HEAD_BYTES).putInt(Integer.BYTES, (int) (crc.getValue() ^ tail) ^ salt);
     copy(record.array(), tail, ByteBuffer::put);
     tail += size;
-    if (header.get(RingFile.ASLEEP_AT) != 0) file.ringBell();
+    if (header.get(RingFile.ASLEEP_AT) != 0 && file != null) file.ringBell();
   }
 
   /** Bytes that are not free. */
@@ -150,11 +193,15 @@ final class Ring {
     ByteBuffer slot = slots.get(block);
     if (slot != null) return slot;
     look();
-    slot = spare.isEmpty() && file != null ? file.addSlot() : spare.poll();
+    slot = findSlot();
     if (slot == null) slot = Decoder.littleEndian(new byte[RingFile.SLOT_BYTES]);
     slots.put(block, slot);
     if (!slot.isDirect()) countMemory(1);
     return slot.putLong(0, block + 1);
+  }
+
+  private ByteBuffer findSlot() {
+    return spare.isEmpty() && file != null ? file.addSlot() : spare.poll();
   }
 
   private void countMemory(int change) {

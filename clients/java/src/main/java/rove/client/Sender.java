@@ -20,6 +20,8 @@ final class Sender {
   /** A new record must wake the thread. */
   private volatile boolean listening;
   private volatile boolean nudged;
+  /** The file whose socket has a thread. */
+  private RingFile served;
 
   Sender(Settings settings) {
     this.settings = settings;
@@ -29,9 +31,14 @@ final class Sender {
   }
 
   void start() {
+    serveFile();
     thread.start();
+  }
+
+  private void serveFile() {
     RingFile file = ledger.ring.file;
-    if (file != null) Threads.daemon("listener", () -> file.listen(pump::accept)).start();
+    if (file != null && file != served) Threads.daemon("listener", () -> file.listen(pump::accept)).start();
+    served = file;
   }
 
   /** Follows a change of the ring or the notes. It needs no lock. */
@@ -60,6 +67,7 @@ final class Sender {
   /** Takes one step and the rest after it, unless the client is closed. A fault may have left any line half changed. */
   private boolean step(Throwable fault) {
     long until;
+    pump.search();
     synchronized (ledger) {
       if (ledger.closed) return false;
       if (fault != null) {
@@ -68,6 +76,7 @@ final class Sender {
       }
       listening = true; // first, since a note may begin meanwhile
       until = pump.step(Time.now());
+      serveFile();
       if (pump.willLook()) listening = false;
     }
     LockSupport.parkNanos(Math.min(until - Time.now(), Integer.MAX_VALUE) * 1_000_000);
@@ -87,12 +96,15 @@ final class Sender {
     long deadline = Time.now() + timeout;
     if (!deliver(deadline, ledger::end, handOver)) return false;
     synchronized (ledger) {
-      if (ledger.closed || handOver && pump.isDrained()) return true;
-    }
-    pump.look();
-    synchronized (ledger) {
-      await(pump::isThrough, Math.min(deadline, Time.now() + FAREWELL));
-      if (ledger.ring.file != null && (ledger.isSettled() || ledger.hello.node() == 0)) RingFile.remove(ledger.ring.file.stem);
+      long farewell = Math.min(deadline, Time.now() + FAREWELL);
+      if (ledger.closed || handOver && pump.isDrained()) {
+        await(pump::isThroughAdopting, farewell);
+        return true;
+      }
+      pump.orphans.searchNow();
+      await(pump::isThrough, farewell);
+      boolean heard = ledger.isSettled() || ledger.hello.node() == 0;
+      if (ledger.ring.file != null && ledger.isOver() && heard) RingFile.remove(ledger.ring.file.stem);
     }
     return true;
   }

@@ -91,6 +91,17 @@ class ExitTest extends WithNode {
   }
 
   @Test
+  void anEventOfALaterHookIsLeftInAFileIfItsNodeHasGone() throws Exception {
+    try (Spool spool = new Spool()) {
+      Process program = start("returns", spool.directory().toString());
+      FakeNode.eventually(() -> spool.files(".ring").isEmpty());
+      node.stop();
+      release(program);
+      assertTrue(Files.readString(spool.files(".ring").get(0), ISO_8859_1).contains("late"));
+    }
+  }
+
+  @Test
   void aProgramWithNoNodeEndsAndSaysWhatItLost() throws Exception {
     node.stop();
     Process program = start("returns");
