@@ -76,16 +76,26 @@ func (e *Entry) read(r *codec.Reader) {
 
 // decode reads an entry of the log. An empty one, with which a leader begins, is a Barrier.
 func (e *Entry) decode(encoded []byte) {
+	if !e.tryDecode(encoded) {
+		panic("replica: an entry of the log is malformed")
+	}
+}
+
+// Readable reports whether Decode takes an entry.
+func Readable(encoded []byte) bool {
+	var e Entry
+	return e.tryDecode(encoded)
+}
+
+func (e *Entry) tryDecode(encoded []byte) bool {
 	if len(encoded) == 0 {
-		return
+		return true
 	}
 	r := codec.NewReader(encoded)
 	e.read(&r)
 	e.Was.read(&r)
 	e.Edits = r.Rest()
-	if r.Err() != nil {
-		panic("replica: an entry of the log is malformed")
-	}
+	return r.Err() == nil
 }
 
 // Decode returns an entry of the log, which aliases encoded.

@@ -54,12 +54,17 @@ func (r *batchReader) changeBallot() {
 }
 
 // end returns the index of the last entry, or an error if the batch is malformed.
-func (b *batch) end() (uint64, error) {
+func (b *batch) end() (uint64, error) { return b.check(nil) }
+
+// check is end, and also has any readable look at each entry.
+func (b *batch) check(readable func(entry []byte) bool) (uint64, error) {
 	var r batchReader
 	r.begin(b)
 	end := b.prev
 	for r.next() {
-		end = r.index
+		if end = r.index; readable != nil && !readable(r.entry) {
+			return 0, codec.ErrMalformed
+		}
 	}
 	return end, r.in.Err()
 }

@@ -141,7 +141,7 @@ func (g *Group) handlePrepare(from cluster.NodeID, ballot Ballot, m *prepareMess
 
 func (g *Group) handlePromise(from cluster.NodeID, ballot Ballot, m *promiseMessage) error {
 	e := g.election
-	if _, err := m.end(); err != nil || ballot != g.promised || e == nil || e.state != Campaigning {
+	if _, err := m.check(g.node.Readable); err != nil || ballot != g.promised || e == nil || e.state != Campaigning {
 		return err
 	}
 	g.node.RaiseWatermark(m.watermark)

@@ -32,7 +32,7 @@ func (g *Group) reject(to cluster.NodeID, prev uint64) {
 }
 
 func (g *Group) handleAppend(from cluster.NodeID, h Head, m *appendMessage) error {
-	end, err := m.end()
+	end, err := m.check(g.node.Readable)
 	if err != nil || !g.admits(from, h.Ballot) {
 		return err
 	}
