@@ -24,3 +24,30 @@ func Bug(t Reporter, broken error, symptom string) {
 		t.Logf("expected failure: %v", broken)
 	}
 }
+
+// InSomeDraw is Bug for a script in which only some random draws show the bug. It runs them in turn until one does, and at most so many.
+func InSomeDraw(t Reporter, most uint64, symptom string, run func(draw uint64) error) {
+	t.Helper()
+	var broken error
+	for draw := uint64(0); draw < most && broken == nil; draw++ {
+		broken = run(draw)
+	}
+	Bug(t, broken, symptom)
+}
+
+// InFewDraws is InSomeDraw, and also requires that the promise holds in some draw. So it fails if the bug has become the rule.
+func InFewDraws(t Reporter, most uint64, symptom string, run func(draw uint64) error) {
+	t.Helper()
+	var broken error
+	held := false
+	for draw := uint64(0); draw < most && (broken == nil || !held); draw++ {
+		if err := run(draw); err == nil {
+			held = true
+		} else if broken = err; !strings.Contains(err.Error(), symptom) {
+			break
+		}
+	}
+	if Bug(t, broken, symptom); !held {
+		t.Errorf("the promise held in no draw: %v", broken)
+	}
+}

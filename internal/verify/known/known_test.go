@@ -21,3 +21,26 @@ func TestBugFailsOnlyOnceItNoLongerShows(t *testing.T) {
 		}
 	}
 }
+
+func TestABugOfSomeDrawsMustShowAndOneOfFewMustAlsoStayAway(t *testing.T) {
+	missing, wrong := errors.New("a verdict is missing"), errors.New("a verdict is wrong")
+	for _, c := range []struct {
+		draws               []error
+		someFails, fewFails bool
+	}{
+		{[]error{nil, nil, missing}, false, false},
+		{[]error{missing, missing, nil}, false, false},
+		{[]error{missing, missing}, false, true},
+		{[]error{nil, nil}, true, true},
+		{[]error{nil, wrong, missing}, true, true},
+		{[]error{missing, wrong, nil}, false, true},
+	} {
+		var some, few recorder
+		run := func(draw uint64) error { return c.draws[draw] }
+		known.InSomeDraw(&some, uint64(len(c.draws)), "is missing", run)
+		known.InFewDraws(&few, uint64(len(c.draws)), "is missing", run)
+		if some.failed != c.someFails || few.failed != c.fewFails {
+			t.Errorf("with the draws %v, InSomeDraw failed: %v, and InFewDraws: %v", c.draws, some.failed, few.failed)
+		}
+	}
+}

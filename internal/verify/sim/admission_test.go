@@ -66,6 +66,7 @@ func TestRandomFaultsLoseNoAdmittedEvent(t *testing.T) {
 
 // The retries are folded first, at a node that has not had the first tries.
 func TestThousandsOfTimelyAnswersCountAfterTheirLateRetries(t *testing.T) {
+	t.Parallel()
 	const keys = 3000
 	for _, unready := range []bool{false, true} {
 		t.Run(fmt.Sprint("unready=", unready), func(t *testing.T) {
@@ -121,6 +122,7 @@ func TestRetriesJoinTheKeptEventsWhichStayWithinTheirRoom(t *testing.T) {
 
 // The cause is at the end of a sender's backlog, which takes several pending timeouts. The effect comes from a sender with none.
 func TestAnEventInASendersBacklogIsNotMissing(t *testing.T) {
+	t.Parallel()
 	t.Run("slow link", func(t *testing.T) {
 		causeBehindABacklog(t, 25_000, func(s *stage) { s.ByteTime = 5 * time.Microsecond })
 	})

@@ -13,6 +13,7 @@ import (
 
 // The node hears the time only after it has refused the answer.
 func TestALateAnswerDoesNotPassOnceItsNodesClockHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	for _, suspended := range []time.Duration{2 * time.Second, 4 * time.Second} {
 		for _, delay := range []time.Duration{0, 50 * ms, 300 * ms} {
 			t.Run(fmt.Sprint(suspended, ", with a delay of ", delay), func(t *testing.T) {
@@ -37,6 +38,7 @@ func TestALateAnswerDoesNotPassOnceItsNodesClockHasCaughtUp(t *testing.T) {
 
 // Both events lie with their sender for a while, and then come together.
 func TestAnAnswerCountsFromItsTriggersEmit(t *testing.T) {
+	t.Parallel()
 	for apart, want := range map[time.Duration]string{raceWithin - 100*ms: "satisfied", raceWithin + promisedSlack: "inconclusive overdue"} {
 		for _, form := range []string{"expect: answer", "expect: answer, order: any", `until: 'count("answer") > 0'`} {
 			for first, order := range map[string][]event.Event{"ask": {askEvent, answerEvent}, "answer": {answerEvent, askEvent}} {
@@ -60,6 +62,7 @@ func TestAnAnswerCountsFromItsTriggersEmit(t *testing.T) {
 }
 
 func TestAnAgeLeavesOutTheTimeInWhichTheClusterWasDown(t *testing.T) {
+	t.Parallel()
 	for ran, want := range map[time.Duration]string{0: "satisfied", raceWithin + time.Second: "inconclusive overdue"} {
 		t.Run(ran.String(), func(t *testing.T) {
 			s := raceStage(t)
@@ -81,6 +84,7 @@ func TestAnAgeLeavesOutTheTimeInWhichTheClusterWasDown(t *testing.T) {
 }
 
 func TestARetryThatStatesNoAgeCountsFromItsFirstTryAtThatNode(t *testing.T) {
+	t.Parallel()
 	for same, want := range map[bool]string{true: "satisfied", false: "inconclusive overdue"} {
 		t.Run(want, func(t *testing.T) {
 			s := raceStage(t)
@@ -97,6 +101,7 @@ func TestARetryThatStatesNoAgeCountsFromItsFirstTryAtThatNode(t *testing.T) {
 
 // The first copy of its commit lies in the home's socket until past the cutoff, which looks like a host whose clock is behind.
 func TestATimelyAnswerCountsThoughItsHomePausesAtTheDeadline(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{400 * ms, 700 * ms} {
 		t.Run(pause.String(), func(t *testing.T) {
 			s := raceStage(t)
@@ -145,6 +150,7 @@ func TestAGapWaitsForASenderThatIsWorkingThroughOldEvents(t *testing.T) {
 
 // Both events stay with their sender until the cluster is back. It is down for a minute, from a time after the trigger's emit.
 func TestOnlyAnOutagesOwnTimeIsLeftOutOfATriggersAge(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fails, answered time.Duration
 		want            string
@@ -193,6 +199,7 @@ func TestAnEventThatMayBeOlderCountsSoOnlyAsATrigger(t *testing.T) {
 
 // The late retry is folded first, and the first try's host still has its copy.
 func TestAKeptFirstTryCountsThoughItsRetryStatesNoAge(t *testing.T) {
+	t.Parallel()
 	for _, unready := range []bool{false, true} {
 		t.Run(fmt.Sprint("unready=", unready), func(t *testing.T) {
 			s := raceStage(t)

@@ -54,6 +54,7 @@ func (s *stage) keepInTheDark(n *Node) (release func()) {
 var bank = rulebook.Connector{Name: "bank", Unnamed: []rulebook.Unnamed{{Entity: Entity, Type: "paid"}}}
 
 func TestANodeWithAnOldViewJudgesByNoReplacedRule(t *testing.T) {
+	t.Parallel()
 	const before = "{name: r, when: t, require: paid}"
 	for name, c := range map[string]struct {
 		change func(*stage)
@@ -91,6 +92,7 @@ func TestANodeWithAnOldViewJudgesByNoReplacedRule(t *testing.T) {
 }
 
 func TestADeadlineFiresByNoReplacedRule(t *testing.T) {
+	t.Parallel()
 	const waits = "{name: %s, when: asked, expect: told, within: %s},"
 	s := newStage(t, 3, 1)
 	s.putForExistingKeys(fmt.Sprintf(waits+waits, "longer", "3s", "removed", "3s"))
@@ -104,6 +106,7 @@ func TestADeadlineFiresByNoReplacedRule(t *testing.T) {
 }
 
 func TestAReplacedRuleEndsMoreInstancesThanOneCommitHolds(t *testing.T) {
+	t.Parallel()
 	const triggers = 700
 	s := newStage(t, 3, 1)
 	s.putForExistingKeys("{name: r, when: asked, expect: told, within: 1h}")
@@ -116,6 +119,7 @@ func TestAReplacedRuleEndsMoreInstancesThanOneCommitHolds(t *testing.T) {
 }
 
 func TestAnAnnouncementOvertakesAPutThatNamesItsVersion(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	var results []error
 	s.Node(s.home.Core.Control().Leader()).Do(func(c *core.Core) {
@@ -129,6 +133,7 @@ func TestAnAnnouncementOvertakesAPutThatNamesItsVersion(t *testing.T) {
 
 // A verdict names only the latest version of its edition, so its explanation needs the key's base.
 func TestAKeyKeepsTheBaseOfItsEdition(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.ack(s.backup, ev("k", "a", "a", 1))
 	s.putForExistingKeys("{name: n, never: u}")
@@ -139,6 +144,7 @@ func TestAKeyKeepsTheBaseOfItsEdition(t *testing.T) {
 }
 
 func TestAKeyIsLiveAgainOnceItsEndIsNone(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.ack(s.backup, ev("k", "end", "a", 1))
 	s.putForExistingKeys("{name: n, never: u}")
@@ -149,6 +155,7 @@ func TestAKeyIsLiveAgainOnceItsEndIsNone(t *testing.T) {
 }
 
 func TestAShortenedWithinMovesTheDeadlineOfAnIdleKey(t *testing.T) {
+	t.Parallel()
 	const waits = "{name: r, when: asked, expect: told, within: %s}"
 	s := newStage(t, 3, 1)
 	s.putForExistingKeys(fmt.Sprintf(waits, "1h"))
@@ -165,6 +172,7 @@ func TestAShortenedWithinMovesTheDeadlineOfAnIdleKey(t *testing.T) {
 }
 
 func TestARuleIsNotCreditedWithTheVerdictsOfARemovedNamesake(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.putForExistingKeys("{name: n, never: u}")
 	s.ack(s.backup, ev("k", "u", "a", 1))

@@ -39,6 +39,7 @@ func (s *stage) recoverFromTablesAside() {
 }
 
 func TestARecoverUsesTheStatesThatAReturnedDiskHasSetAside(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.orderedPair()
 	s.recoverFromTablesAside()

@@ -71,6 +71,7 @@ func (s *stage) wantWaiting(n *Node) {
 
 // The last commit is on both holders and a spare. The holders' disks go back, and that spare is away.
 func TestOldDisksThatShowWaitForAnAbsentMember(t *testing.T) {
+	t.Parallel()
 	for name, backUp := range map[string]func(*stage) map[*Node]Image{
 		"a process has run since": (*stage).backUpStopped,
 		"the log was trimmed since": func(s *stage) map[*Node]Image {
@@ -104,6 +105,7 @@ func TestOldDisksThatShowWaitForAnAbsentMember(t *testing.T) {
 
 // Only the keepers have the last commit, and all three go back to a backup. The other machines know better.
 func TestThreeOldDisksWaitForAnOperator(t *testing.T) {
+	t.Parallel()
 	for name, decide := range map[string]func(*core.Core){
 		"recover":  func(c *core.Core) { c.Control().Recover(func(error) {}) },
 		"restored": func(c *core.Core) { c.Control().DeclareRestore(c.Control().LastRestore(), func(error) {}) },
@@ -127,6 +129,7 @@ func TestThreeOldDisksWaitForAnOperator(t *testing.T) {
 
 // A new epoch since the backup has told the spares that the log was trimmed past it. They did not go back.
 func TestDeclaredRestoreGoesOnFromDisksThatShowTheirAge(t *testing.T) {
+	t.Parallel()
 	for absent := range 2 {
 		t.Run(fmt.Sprint(absent, " absent"), func(t *testing.T) {
 			s := newStage(t, 5, 1)
@@ -152,6 +155,7 @@ func TestDeclaredRestoreGoesOnFromDisksThatShowTheirAge(t *testing.T) {
 
 // A member fails as the view resets its shard.
 func TestFailureDuringAResetNeedsNoSecondOperator(t *testing.T) {
+	t.Parallel()
 	for position := range 5 {
 		for _, fault := range []string{"restarts", "stays down", "loses its disk"} {
 			t.Run(fmt.Sprint(position, " ", fault), func(t *testing.T) {
@@ -185,6 +189,7 @@ func TestFailureDuringAResetNeedsNoSecondOperator(t *testing.T) {
 
 // A commit is on the home and the spares. The home has greeted the first empty disk, but sent it no entry, when the other two go.
 func TestThreeDisksLostInTurnWaitForAnOperator(t *testing.T) {
+	t.Parallel()
 	s := stageApartFromVoters(t)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.Run(2 * time.Second)
@@ -207,6 +212,7 @@ func TestThreeDisksLostInTurnWaitForAnOperator(t *testing.T) {
 
 // Three machines start without their volumes, and then with them.
 func TestDisksThatComeBackNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	s := stageApartFromVoters(t)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	keepers := s.members()[:3]
@@ -226,6 +232,7 @@ func TestDisksThatComeBackNeedNoOperator(t *testing.T) {
 
 // A process that has synced nothing leaves the disk as it found it, which must not look like a restore.
 func TestPowerCutsInARowNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	s := stageApartFromVoters(t)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	keepers := s.members()[:3]
@@ -248,6 +255,7 @@ func TestPowerCutsInARowNeedNoOperator(t *testing.T) {
 
 // More processes start than a disk lists, and none of them is admitted.
 func TestACrashLoopMakesNoDiskOld(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.Net.Blocked = func(_, _ *Node, _ []byte) bool { return true }

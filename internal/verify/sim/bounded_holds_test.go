@@ -28,7 +28,10 @@ func (s *stage) wantPromptTimeout(fault func()) {
 func raceStage(t *testing.T) *stage {
 	t.Helper()
 	t.Parallel()
-	s := newStage(t, 5, 1)
+	return racing(newStage(t, 5, 1))
+}
+
+func racing(s *stage) *stage {
 	s.putRules(raceRules)
 	s.Run(5 * time.Second)
 	return s
@@ -134,6 +137,7 @@ func TestClusterTimeStandsStillWhileOneNodeWaitsForTheOthersToStart(t *testing.T
 }
 
 func TestAKeyWhoseExpiryWasHeldBackExpiresSoonAfter(t *testing.T) {
+	t.Parallel()
 	for _, held := range []time.Duration{160 * time.Second, 220 * time.Second} { // each has a sweep in it
 		t.Run(fmt.Sprint(held), func(t *testing.T) {
 			t.Parallel()

@@ -96,6 +96,10 @@ func (s *stage) awaitUnsure(reader *Reader) time.Duration {
 func TestANodeThatLacksALogAndItsBreakProvesNothing(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 7, 1)
+	leads := func(n *Node) bool { return n.Core.Control().Leader() == n.Core.Control().Self() }
+	for draw := uint64(1); leads(s.home) || leads(s.outsider()); draw++ { // a leader's view can't lag
+		s = drawnStage(t, draw, 7, 1)
+	}
 	s.putPaidFirst()
 	reader, asked, leader := s.follow(s.home), s.outsider(), s.Node(s.home.Core.Control().Leader())
 	cursor := cluster.Cursor{Connector: paidSlot.Name, Version: 1, Text: "past the rows", Gate: "the gate"}

@@ -88,6 +88,7 @@ func TestARestoreMarksMonitorsWithLaterTimesThanItsOwn(t *testing.T) {
 
 // A timeout that began a moment before the power failed has nearly all its time left, whether or not its key gets another event.
 func TestATimeoutThatBeganAfterTheVotersStoppedIsNotLate(t *testing.T) {
+	t.Parallel()
 	for _, busy := range []bool{false, true} {
 		s, key, start := afterTheVoters(t, time.Minute, 2, "d")
 		start()
@@ -114,6 +115,7 @@ func TestATimeoutIsNotLateAfterAShortStopOfTheVoters(t *testing.T) {
 }
 
 func TestATimeoutCountsTheTimeThatItsShardWorkedWithoutTheVoters(t *testing.T) {
+	t.Parallel()
 	const worked = 20 * time.Second
 	tests := map[string]func(t *testing.T) (s *stage, key string, start func()){
 		"begun after they stopped": func(t *testing.T) (*stage, string, func()) {
@@ -165,6 +167,7 @@ func TestTheTimeWithoutTheVotersCountsOnceAndNotForLaterTimeouts(t *testing.T) {
 
 // A home with no quorum takes no events, so the time that it outlives the others is part of the outage. So is a pause of its process.
 func TestATimeoutDoesNotCountTheTimeThatItsHomeWasAlone(t *testing.T) {
+	t.Parallel()
 	for _, paused := range []bool{false, true} {
 		t.Run(fmt.Sprint("paused ", paused), func(t *testing.T) {
 			t.Parallel()
@@ -214,6 +217,7 @@ func homeAhead(t *testing.T, rules string, outage time.Duration) (s *stage, key 
 }
 
 func TestAHomeThatIsAheadMakesNoTimeoutEarly(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{3 * time.Second, 30 * time.Second, time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
 			t.Parallel()
@@ -253,6 +257,7 @@ func TestAHomeThatIsAheadMakesNoTimeoutOfALargeCommitEarly(t *testing.T) {
 
 // A home gives up a lead of under a second by running slowly, so it is still ahead once it has heard the time.
 func TestAHomeThatIsALittleAheadMakesNoShortTimeoutEarly(t *testing.T) {
+	t.Parallel()
 	const within = 300 * ms
 	rules := strings.Replace(heldRules, "within: 3s", "within: "+within.String(), 1)
 	for _, outage := range []time.Duration{500 * ms, 900 * ms, 2500 * ms} {

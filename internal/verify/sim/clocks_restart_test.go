@@ -10,6 +10,7 @@ import (
 )
 
 func TestANodeThatOutlivedTheOthersMovesNoTimeAtTheirNextStart(t *testing.T) {
+	t.Parallel()
 	for name, way := range map[string]struct{ during, after, back func(*Node) }{
 		"killed":  {func(*Node) {}, (*Node).Kill, (*Node).Start},
 		"frozen":  {func(n *Node) { n.Pause(true) }, func(*Node) {}, func(n *Node) { n.Pause(false) }},
@@ -44,6 +45,7 @@ func TestANodeThatOutlivedTheOthersMovesNoTimeAtTheirNextStart(t *testing.T) {
 
 // Its links heal one by one, and that to the leader last.
 func TestASurvivorSetsNoTimeoutByItsOwnClock(t *testing.T) {
+	t.Parallel()
 	for i := range 5 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			s := newStage(t, 5, 8)

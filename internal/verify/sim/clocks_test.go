@@ -25,6 +25,7 @@ func (s *stage) wantTimeKept(through *Node, disturb func()) {
 }
 
 func TestANodeThatOutlivedTheOthersTakesTheirTime(t *testing.T) {
+	t.Parallel()
 	for name, way := range map[string]struct{ during, after, back func(*Node) }{
 		"killed":  {func(*Node) {}, (*Node).Kill, (*Node).Start},
 		"frozen":  {func(n *Node) { n.Pause(true) }, func(*Node) {}, func(n *Node) { n.Pause(false) }},
@@ -51,6 +52,7 @@ func TestANodeThatOutlivedTheOthersTakesTheirTime(t *testing.T) {
 }
 
 func TestOneClockThatLeapsMovesNothing(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		for i := range nodes {
 			t.Run(fmt.Sprint(i, " of ", nodes), func(t *testing.T) {
@@ -62,6 +64,7 @@ func TestOneClockThatLeapsMovesNothing(t *testing.T) {
 }
 
 func TestRestartedVotersTakeTheTimeOfNodesThatWorkedOn(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 8, 1)
 	others := map[*Node]any{}
 	for _, member := range s.View().Nodes {

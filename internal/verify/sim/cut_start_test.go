@@ -8,6 +8,7 @@ import (
 )
 
 func TestANodeStartsAndServesWhileItsLinkToTheLeaderIsCut(t *testing.T) {
+	t.Parallel()
 	for _, oneWay := range []bool{false, true} {
 		t.Run(fmt.Sprint("one way ", oneWay), func(t *testing.T) {
 			s := newStage(t, 3, 12)
@@ -32,6 +33,7 @@ func TestANodeStartsAndServesWhileItsLinkToTheLeaderIsCut(t *testing.T) {
 
 // Both ends of the cut link restart, with any number of the others, so that there may be no leader and no view to find a way by.
 func TestVotersThatRestartBesideACutLinkFindEachOther(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -29,6 +29,7 @@ func (s *stage) comeAndGo(nodes int, depart func(*Node)) {
 }
 
 func TestDepartedNodesLeaveTheRollCallOn(t *testing.T) {
+	t.Parallel()
 	for name, depart := range departures {
 		t.Run(name, func(t *testing.T) {
 			s := heldStage(t, 0)
@@ -42,6 +43,7 @@ func TestDepartedNodesLeaveTheRollCallOn(t *testing.T) {
 }
 
 func TestDepartedNodesSlowNoDetourAndNoFailover(t *testing.T) {
+	t.Parallel()
 	for name, depart := range departures {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

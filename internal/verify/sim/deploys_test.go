@@ -10,6 +10,7 @@ import (
 
 // A node that joins after many deploys runs a monitor under the packed version that it was born with.
 func TestMonitorKeepsAPackedVersionOfTheRules(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	comment := "# " + strings.Repeat("padding ", 16<<10) + "\n"
 	for n := range 20 {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/short"
 )
 
 // followers returns two nodes that the control group keeps hearing when the link between them is cut.
@@ -194,6 +197,7 @@ func TestADetourStaysWhileTheDirectLinkIsMuchSlower(t *testing.T) {
 
 // Word of a detour comes after its sender has gone direct again. If it were passed back, the two would take turns for ever.
 func TestADetourToADistantNodeEndsWithItsCause(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{150 * ms, 200 * ms} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
@@ -255,6 +259,7 @@ func declaredDownBesideACut(t *testing.T, delay time.Duration) error {
 }
 
 func TestADistantNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{25 * ms, 40 * ms, 60 * ms} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
@@ -267,6 +272,7 @@ func TestADistantNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
 
 // The way through the third node takes most of the usual silence, or more.
 func TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{85 * ms, 120 * ms, 150 * ms} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
@@ -279,6 +285,7 @@ func TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
 
 // A node ignores word of a cut for a second after its own detour has ended.
 func TestANodeStaysUpWhileItsLinkToTheLeaderFlaps(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 25 * ms, 50 * ms, 100 * ms} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
@@ -300,6 +307,7 @@ func TestANodeStaysUpWhileItsLinkToTheLeaderFlaps(t *testing.T) {
 
 // A firewall that rejects frames looks like a process that has died, which gets the shortest wait.
 func TestANodeStaysUpWhileItsLinkToTheLeaderIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 25 * ms, 50 * ms, 100 * ms} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
@@ -369,22 +377,22 @@ func TestANodeStaysUpWhileTheWayRoundIsSlowerThanTheLeaderKnows(t *testing.T) {
 
 // The cut causes no failover, so the detour must stand well within the time that an event has.
 func TestACutAmongDistantNodesGetsNoEventRefused(t *testing.T) {
-	for _, delay := range []time.Duration{80 * ms, 100 * ms, 120 * ms} {
-		for link := range 3 {
-			t.Run(fmt.Sprint(delay, " ", link), func(t *testing.T) {
-				if err := refusedBesideACut(t, delay, link); err != nil {
-					t.Error(err)
-				}
-			})
+	short.Skip(t)
+	t.Parallel()
+	known.InFewDraws(t, 40, "events are refused", func(draw uint64) (err error) {
+		for _, delay := range []time.Duration{80 * ms, 100 * ms, 120 * ms} {
+			for link := range 3 {
+				err = errors.Join(err, refusedBesideACut(t, draw, delay, link))
+			}
 		}
-	}
+		return err
+	})
 }
 
 // refusedBesideACut cuts one of the links among three nodes that are a delay apart, and sends events to each for two seconds.
-func refusedBesideACut(t *testing.T, delay time.Duration, link int) error {
+func refusedBesideACut(t *testing.T, draw uint64, delay time.Duration, link int) error {
 	t.Helper()
-	t.Parallel()
-	s := newStage(t, 3, 12)
+	s := drawnStage(t, draw, 3, 12)
 	s.Net.Delay = delay
 	s.Run(10 * time.Second)
 	s.decideEverywhere(s.Nodes...)

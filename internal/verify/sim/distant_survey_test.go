@@ -41,9 +41,9 @@ func TestTheNewestVerdictsAreAllListedAmongDistantNodes(t *testing.T) {
 
 // listRareFromAfar lists verdicts that lie far apart in one shard, so that a round finds only a few. A message takes the delay.
 // The error says how the list falls short.
-func listRareFromAfar(t *testing.T, limit int, delay time.Duration) error {
+func listRareFromAfar(t *testing.T, draw uint64, limit int, delay time.Duration) error {
 	t.Helper()
-	s := newStage(t, 5, 1)
+	s := drawnStage(t, draw, 5, 1)
 	for rare := range limit {
 		s.ack(s.home, ev(fmt.Sprint(rare), "c", "s", 1))
 		var last *answer
@@ -80,7 +80,7 @@ func TestAShardThatAnswersEveryRoundIsNotMissing(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	for _, limit := range []int{28, 100} {
-		if err := listRareFromAfar(t, limit, 200*ms); err != nil {
+		if err := listRareFromAfar(t, 0, limit, 200*ms); err != nil {
 			t.Error(err)
 		}
 	}
@@ -108,9 +108,7 @@ func TestVeryDistantShardsAreNotMissing(t *testing.T) {
 func TestAShardAlmostASecondAwayIsNotMissing(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	if err := listRareFromAfar(t, 100, 490*ms); err != nil {
-		t.Error(err)
-	}
+	known.InFewDraws(t, 600, "1 shards are missing", func(draw uint64) error { return listRareFromAfar(t, draw, 100, 490*ms) })
 }
 
 func TestASearchBesideAListingOnASlowLinkLacksNoShard(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 // The pending timeout runs from the acknowledgement, which between distant nodes comes well after the fold.
 func TestAPendingTimeoutBetweenDistantNodesIsNotEarly(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{10 * ms, 50 * ms, 90 * ms, 150 * ms} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
@@ -126,6 +127,7 @@ func unmeasured(delay time.Duration) time.Duration { return max(delay-promisedSl
 
 // A hop takes three trips over the link, and the first alone can outlast a deadline's usual slack.
 func TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{60 * ms, 200 * ms, 800 * ms} {
 		for _, early := range []time.Duration{10 * ms, 250 * ms, 900 * ms} {
 			for _, busy := range []bool{false, true} {
@@ -141,6 +143,7 @@ func TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime(t *testing.T) {
 
 // TCP holds a frame back for a round trip whenever its window is full.
 func TestADeadlineWaitsForAFrameThatIsHeldBack(t *testing.T) {
+	t.Parallel()
 	for name, held := range map[string]struct{ delay, from, until, by time.Duration }{
 		"the request": {400 * ms, 0, 10 * ms, 180 * ms},
 		"the commit":  {80 * ms, 40 * ms, 160 * ms, 320 * ms},
@@ -217,6 +220,7 @@ func (s *stage) answerBesideACut(t *testing.T, far *Node, early time.Duration, w
 
 // The request or its grant is lost, and the repeat waits for the detour.
 func TestADeadlineWaitsForTheFirstWordOverALinkThatHasJustBeenCut(t *testing.T) {
+	t.Parallel()
 	for _, ways := range [][2]bool{{true, true}, {true, false}, {false, true}} {
 		for _, delay := range []time.Duration{0, 25 * ms, 60 * ms} {
 			for _, early := range []time.Duration{10 * ms, 200 * ms} {

@@ -69,6 +69,7 @@ func (s *stage) wantNothingLost() {
 }
 
 func TestSlowHoldersLoseNoState(t *testing.T) {
+	t.Parallel()
 	s := loseHolders(t, 2, 8*time.Second)
 	s.Run(s.Pending / 2)
 	s.home.Start()
@@ -78,6 +79,7 @@ func TestSlowHoldersLoseNoState(t *testing.T) {
 
 // It is back in time, and is then away for less than the timeout, though across the first one's end.
 func TestHolderThatGoesAgainGetsAnotherTimeout(t *testing.T) {
+	t.Parallel()
 	s := loseHolders(t, 6, 400*ms)
 	s.Run(s.Pending / 2)
 	s.home.Start()
@@ -89,6 +91,7 @@ func TestHolderThatGoesAgainGetsAnotherTimeout(t *testing.T) {
 }
 
 func TestHolderThatNeverAnswersCountsAsGone(t *testing.T) {
+	t.Parallel()
 	s := loseHolders(t, 2, time.Hour)
 	s.hold(func(from, _ *Node, frame []byte) bool { return from == s.home && frame[0] == peerproto.Data })
 	due := s.Now + s.Pending - 2*time.Second
@@ -101,6 +104,7 @@ func TestHolderThatNeverAnswersCountsAsGone(t *testing.T) {
 
 // Its disk is whole, so it stands for election. The control group hears it throughout.
 func TestHolderThatCannotLeadDelaysNoMark(t *testing.T) {
+	t.Parallel()
 	for name, cut := range map[string]func(holder, from, to *Node) bool{
 		"mute": func(holder, from, _ *Node) bool { return from == holder },
 		"deaf": func(holder, _, to *Node) bool { return to == holder },
@@ -123,6 +127,7 @@ func TestHolderThatCannotLeadDelaysNoMark(t *testing.T) {
 
 // Its log is whole, so it leads each time that it is back. It stops when it reads its damaged table for a copy.
 func TestLeaderThatKeepsCrashingCountsAsGone(t *testing.T) {
+	t.Parallel()
 	for _, down := range []time.Duration{500 * ms, 3 * time.Second} {
 		t.Run(fmt.Sprint(down), func(t *testing.T) {
 			s := newStage(t, 5, 1)
@@ -151,6 +156,7 @@ func TestLeaderThatKeepsCrashingCountsAsGone(t *testing.T) {
 
 // Each absence is shorter than the timeout, and together they are far longer.
 func TestHoldersThatServedAgainGetAnotherTimeout(t *testing.T) {
+	t.Parallel()
 	for _, both := range []bool{true, false} {
 		s := newStage(t, 5, 1)
 		s.ackThousands(1, 1)
@@ -189,6 +195,7 @@ func (s *stage) wantMarksBy(at time.Duration, want int) {
 }
 
 func TestSlowHolderThatIsBackAtTheLastMomentLosesNoState(t *testing.T) {
+	t.Parallel()
 	s := loseHolders(t, 2, 8*time.Second)
 	s.Run(s.Pending - 3*time.Second)
 	s.home.Start()
@@ -197,6 +204,7 @@ func TestSlowHolderThatIsBackAtTheLastMomentLosesNoState(t *testing.T) {
 
 // It answers every question but those for states.
 func TestHolderInReachThatSendsNoStateCountsAsGone(t *testing.T) {
+	t.Parallel()
 	s := loseHolders(t, 1, time.Hour)
 	due := s.Now + s.Pending - 2*time.Second
 	s.home.Start()
@@ -205,6 +213,7 @@ func TestHolderInReachThatSendsNoStateCountsAsGone(t *testing.T) {
 
 // The witness is promoted, and the last holder goes before it has copied anything. The view already has the witness as a holder, so no epoch follows its repair.
 func TestPromotedWitnessLeadsAfterItsRepair(t *testing.T) {
+	t.Parallel()
 	s := threeStoringOfFive(t)
 	s.ackThousands(1, 1)
 	s.Run(time.Second)
@@ -226,6 +235,7 @@ func TestPromotedWitnessLeadsAfterItsRepair(t *testing.T) {
 
 // A member is declared down again and again, so each answer belongs to an epoch that has ended.
 func TestHolderThatAnswersOnlyInPastEpochsLosesNoState(t *testing.T) {
+	t.Parallel()
 	s := loseHolders(t, 2, 3*time.Second)
 	s.home.Start()
 	for range (s.Pending + markWithin) / (2 * time.Second) {
@@ -240,6 +250,7 @@ func TestHolderThatAnswersOnlyInPastEpochsLosesNoState(t *testing.T) {
 
 // The round trips are so long that asking the empty disk about every monitor would take over half a minute.
 func TestEmptyDisksDoNotDelayTheMarks(t *testing.T) {
+	t.Parallel()
 	s := loseHolders(t, 6, 3*time.Second)
 	due := s.Now + s.Pending - 2*time.Second
 	s.Run(s.Pending - 3*time.Second)
@@ -250,6 +261,7 @@ func TestEmptyDisksDoNotDelayTheMarks(t *testing.T) {
 
 // The marks are prepared during the wait, so an event that overtakes one makes it out of date.
 func TestEventAheadOfItsMarkIsKept(t *testing.T) {
+	t.Parallel()
 	s := loseHolders(t, 5, 0)
 	s.Run(s.Pending - 3*time.Second)
 	last := s.submit(s.witness, ev("k4-999", "a", "t", 1))
@@ -260,6 +272,7 @@ func TestEventAheadOfItsMarkIsKept(t *testing.T) {
 
 // A holder with a damaged table stops each time that it is asked, and its supervisor starts it again.
 func TestHolderThatKeepsCrashingCountsAsGone(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ up, down time.Duration }{{2 * time.Second, 100 * ms}, {2 * time.Second, time.Second}, {5 * time.Second, 500 * ms}, {9 * time.Second, time.Second}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
@@ -279,6 +292,7 @@ func TestHolderThatKeepsCrashingCountsAsGone(t *testing.T) {
 
 // The witness has not heard that the last entry is committed, so it also asks for the version before, which no disk has.
 func TestHoldersCutOffTogetherEndTheWaitAtOnce(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.Run(time.Second)
@@ -299,6 +313,7 @@ func TestHoldersCutOffTogetherEndTheWaitAtOnce(t *testing.T) {
 
 // The disk is too old for the first keys that it is asked about, and the timeout ends before it is asked about the last.
 func TestOldDiskIsAskedAboutEveryKey(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ackThousands(4, 1)
 	old := s.home.Snapshot()

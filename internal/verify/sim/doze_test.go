@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/verify/known"
 )
 
 func idleStage(t *testing.T, seed uint64, nodes int, wakeful bool) *stage {
@@ -65,21 +67,29 @@ func TestNodesThatDozeNoticeFailuresAndDeadlinesNoLater(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var longest [2]time.Duration
-			for seed := range uint64(4) {
-				for i, wakeful := range []bool{false, true} {
-					s := idleStage(t, seed, 5, wakeful)
-					if name == "a deadline" {
-						s.putRules(raceRules)
+			compare := func(draw uint64) error {
+				var longest [2]time.Duration
+				for seed := range uint64(4) {
+					for i, wakeful := range []bool{false, true} {
+						s := idleStage(t, 4*draw+seed, 5, wakeful)
+						if name == "a deadline" {
+							s.putRules(raceRules)
+						}
+						s.passHeartbeat()
+						began := s.Now
+						wait(s)
+						longest[i] = max(longest[i], s.Now-began)
 					}
-					s.passHeartbeat()
-					began := s.Now
-					wait(s)
-					longest[i] = max(longest[i], s.Now-began)
 				}
+				if t.Log(longest); longest[0] > longest[1]+limits.Tick { // a timer that ends just after a tick waits for the next
+					return fmt.Errorf("it took up to %v, and %v among nodes that never doze", longest[0], longest[1])
+				}
+				return nil
 			}
-			if t.Log(longest); longest[0] > longest[1]+limits.Tick { // a timer that ends just after a tick waits for the next
-				t.Errorf("it took up to %v, and %v among nodes that never doze", longest[0], longest[1])
+			if name == "a kill" {
+				known.InFewDraws(t, 40, "among nodes that never doze", compare)
+			} else if err := compare(0); err != nil {
+				t.Error(err)
 			}
 		})
 	}

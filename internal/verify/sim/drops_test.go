@@ -15,6 +15,7 @@ import (
 )
 
 func TestSuspicionBlocksNoJudging(t *testing.T) {
+	t.Parallel()
 	for entity, filter := range map[string]dropfilter.Whole{Entity: dropfilter.Everything, "": bytes.Repeat([]byte{0xff}, dropfilter.FirstSize)} {
 		s := newStage(t, 3, 2)
 		s.ack(s.home, ev("live", "x", "s", 1))
@@ -33,6 +34,7 @@ func TestSuspicionBlocksNoJudging(t *testing.T) {
 }
 
 func TestDropsMarkMonitorsWhoseEntityHasLostItsRules(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 2)
 	s.ack(s.home, ev("k", "a", "s", 1), ev("spared", "a", "s", 1))
 	if err := s.PutRules("entity: other\nrules:\n  - {name: x, never: a}\n"); err != nil {
@@ -44,6 +46,7 @@ func TestDropsMarkMonitorsWhoseEntityHasLostItsRules(t *testing.T) {
 }
 
 func TestADropIsRememberedAsLongAsItsMonitorWouldBe(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 2)
 	s.addDrops("k", "afresh")
 	kept := s.Pending + within + s.RetainIdle
@@ -61,6 +64,7 @@ func TestADropIsRememberedAsLongAsItsMonitorWouldBe(t *testing.T) {
 }
 
 func TestADropMarksAnEndedMonitorWhoseStateIsLost(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "end", "s", 1), ev("spared", "end", "s", 1))
 	s.Run(time.Second)
@@ -73,6 +77,7 @@ func TestADropMarksAnEndedMonitorWhoseStateIsLost(t *testing.T) {
 }
 
 func TestALookupMarksAnExpiredKeyThatHasADrop(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.ack(s.home, ev("k", "end", "s", 1))
 	s.expire()

@@ -32,6 +32,7 @@ func withGuest(t *testing.T, run func(s *stage, guest *Node, stop func())) {
 }
 
 func TestAStartingNodeDatesNoRefusalBackThroughAnOutage(t *testing.T) {
+	t.Parallel()
 	withGuest(t, func(s *stage, guest *Node, stop func()) {
 		others := s.Nodes[:len(s.Nodes)-1]
 		stop() // which holds the timeout back
@@ -56,6 +57,7 @@ func TestAStartingNodeDatesNoRefusalBackThroughAnOutage(t *testing.T) {
 }
 
 func TestAStartingNodeDatesARefusalBackWhileTheOthersWorked(t *testing.T) {
+	t.Parallel()
 	withGuest(t, func(s *stage, guest *Node, stop func()) {
 		stop()
 		guest.Start()

@@ -15,6 +15,7 @@ func (s *stage) sabotaged() *rules.Entity {
 }
 
 func TestAPanicInAFoldCostsOnlyItsEvent(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	c := s.sabotaged().Type("c")
 	c.Roles = append(c.Roles, nil)
@@ -23,6 +24,7 @@ func TestAPanicInAFoldCostsOnlyItsEvent(t *testing.T) {
 }
 
 func TestAPanicAtAHomeCostsOnlyItsKey(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(*rules.Entity){
 		"loading":  func(e *rules.Entity) { e.Types[e.Type("c").Index] = nil },
 		"expiring": func(e *rules.Entity) { e.Rules[1].Pattern = rules.Pattern{} },

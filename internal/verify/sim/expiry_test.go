@@ -29,6 +29,7 @@ func (s *stage) tombstones(n *Node) (count int) {
 }
 
 func TestExpiredKeyIsNotJudgedAgain(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.ColdReads = 0.5
 	s.WatchDisks() // which requires that each of a key's marks has an id of its own
@@ -54,6 +55,7 @@ func TestExpiredKeyIsNotJudgedAgain(t *testing.T) {
 }
 
 func TestKeyIsRememberedWhileItsExpiryIsUncommitted(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.Run(time.Second)
@@ -72,6 +74,7 @@ func TestKeyIsRememberedWhileItsExpiryIsUncommitted(t *testing.T) {
 }
 
 func TestTombstonesOutliveEveryFirstMember(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 6, 1)
 	for i := range 20 {
 		s.ack(s.home, ev(fmt.Sprint("k", i), "a", "s", 1))
@@ -88,6 +91,7 @@ func TestTombstonesOutliveEveryFirstMember(t *testing.T) {
 }
 
 func TestKeyMayBeUsedAfreshPastTheHorizon(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.ack(s.home, ev("early", "a", "s", 1), ev("afresh", "a", "s", 1))
 	s.expire()
@@ -105,6 +109,7 @@ func TestKeyMayBeUsedAfreshPastTheHorizon(t *testing.T) {
 }
 
 func TestIdleMembersKeepNothingOfAnExpiredMonitor(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	for i := range 200 {
 		s.ack(s.home, ev(fmt.Sprint("private", i), "a", "s", 1))

@@ -84,6 +84,7 @@ func (f series) lateness(t *testing.T) time.Duration {
 }
 
 func TestTimeoutsArePromptThroughFullDisksAPowerCutAndADrain(t *testing.T) {
+	t.Parallel()
 	for _, f := range []series{{powerless: 1}, {powerless: 8}, {powerless: 1, gap: 3 * time.Second}, {powerless: 8, gap: 3 * time.Second}} {
 		t.Run(fmt.Sprint(f.powerless, " ", f.gap), func(t *testing.T) {
 			t.Parallel()

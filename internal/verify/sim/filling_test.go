@@ -78,6 +78,7 @@ func TestNoEventGoesToTwoFullDisksThatShareAShard(t *testing.T) {
 }
 
 func TestNoLogIsKeptForACopyThatHasNoRoom(t *testing.T) {
+	t.Parallel()
 	for _, plot := range []string{"holder", "witness", "spare at first"} {
 		t.Run(plot, func(t *testing.T) {
 			t.Parallel()

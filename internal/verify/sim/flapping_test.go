@@ -9,6 +9,7 @@ import (
 
 // Each going and return begins an epoch, and each epoch begins with a grace for events that waited.
 func TestDeadlinesFireWhileAMemberFlaps(t *testing.T) {
+	t.Parallel()
 	for role, name := range []string{"home", "backup", "witness", "spare"} {
 		for fault, flap := range map[string]func(n *Node, down bool){
 			"paused": (*Node).Pause,

@@ -12,6 +12,7 @@ import (
 
 // The backup has lost its seat while only two nodes stored the shard. It returns after both of those have lost their disks.
 func TestFormerKeeperNamesTheKeysOfALostShard(t *testing.T) {
+	t.Parallel()
 	s := threeStoringOfFive(t)
 	s.ack(s.home, ev("k", "a", "s", 1), ev("k", "b", "s", 2))
 	s.Run(2 * time.Second)

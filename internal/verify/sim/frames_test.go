@@ -40,6 +40,7 @@ func (s *stage) inject(frame []byte, spread time.Duration) {
 }
 
 func TestDamagedFramesCrashNothing(t *testing.T) {
+	t.Parallel()
 	for round := range *seeds / 10 {
 		s, frames := busyStage(t)
 		r := rand.New(rand.NewPCG(*firstSeed, round))

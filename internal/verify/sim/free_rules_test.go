@@ -35,6 +35,7 @@ func (s *stage) wantKept(want ...uint64) {
 }
 
 func TestOnlyVersionsWithoutMonitorsAreFreed(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 8)
 	for version, typ := range []string{2: "a", 4: "end", 6: ""} {
 		if version >= 2 {
@@ -67,6 +68,7 @@ func TestOnlyVersionsWithoutMonitorsAreFreed(t *testing.T) {
 }
 
 func TestNoVersionIsFreedWhileAShardIsSilent(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.putRules(numberedRules(2))
 	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindSurveyed })
@@ -77,6 +79,7 @@ func TestNoVersionIsFreedWhileAShardIsSilent(t *testing.T) {
 }
 
 func TestABirthThatIsOnItsWayGetsNoFreedVersion(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	release := s.holdKind(peerproto.KindCommit)
 	a := s.submit(s.witness, ev("k", "t", "s", 1))
@@ -93,6 +96,7 @@ func TestABirthThatIsOnItsWayGetsNoFreedVersion(t *testing.T) {
 
 // Only an old disk can bring such a monitor back.
 func TestAMonitorOfAFreedVersionIsMarkedAndGoesOn(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.putRules(numberedRules(2))

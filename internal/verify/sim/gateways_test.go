@@ -146,9 +146,9 @@ func TestNoGatewayHoldsUpAVerdict(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, ofHost := range []bool{true, false} {
+			for i := range 4 {
 				p := newBusyPair(t, *firstSeed, 16)
-				gateway := p.gatewayOf(ofHost)
+				gateway := slices.Concat(p.gateways[p.host], p.gateways[p.follower])[i]
 				homes, _ := p.heldBy(gateway.Core.Control().Self())
 				takeovers := p.takeovers()
 				p.sicken(gateway, fault)

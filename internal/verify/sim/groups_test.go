@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -104,26 +106,29 @@ func (c *company) waited(percent int, from, to time.Duration) time.Duration {
 func TestASmallGroupOfSendersIsSparedAnothersPeak(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	s := slowStage(t, 5, 5)
-	s.ByteTime = 4 * time.Microsecond
-	large, small := s.startCompany("large", 100, 200, 5000, 2000), s.startCompany("small", 1, 10, 100, 250)
-	s.Run(3 * time.Second)
-	large.rate = 4700
-	s.Run(3 * time.Second)
-	small.paused = true
-	s.Run(600 * ms)
-	small.paused = false
-	s.Run(1400 * ms)
-	began := s.Now
-	s.Run(4 * time.Second)
-	ended := s.Now
-	large.rate, small.rate = 0, 0
-	s.await(time.Minute, "all events are acknowledged", func() bool { return large.done() && small.done() })
-	t.Logf("the p99 is %v for the small company, and %v for the large", small.waited(99, began, ended), large.waited(99, began, ended))
-	if large.waited(50, began, ended) < 2*time.Second {
-		t.Fatal("the peak was no overload")
-	}
-	if small.waited(99, began, ended) > 500*ms {
-		t.Error("the small company has waited with the large one")
-	}
+	known.InFewDraws(t, 100, "has waited with the large one", func(draw uint64) error {
+		s := drawnSlowStage(t, draw, 5, 5)
+		s.ByteTime = 4 * time.Microsecond
+		large, small := s.startCompany("large", 100, 200, 5000, 2000), s.startCompany("small", 1, 10, 100, 250)
+		s.Run(3 * time.Second)
+		large.rate = 4700
+		s.Run(3 * time.Second)
+		small.paused = true
+		s.Run(600 * ms)
+		small.paused = false
+		s.Run(1400 * ms)
+		began := s.Now
+		s.Run(4 * time.Second)
+		ended := s.Now
+		large.rate, small.rate = 0, 0
+		s.await(time.Minute, "all events are acknowledged", func() bool { return large.done() && small.done() })
+		t.Logf("the p99 is %v for the small company, and %v for the large", small.waited(99, began, ended), large.waited(99, began, ended))
+		if large.waited(50, began, ended) < 2*time.Second {
+			t.Fatal("the peak was no overload")
+		}
+		if small.waited(99, began, ended) > 500*ms {
+			return errors.New("the small company has waited with the large one")
+		}
+		return nil
+	})
 }

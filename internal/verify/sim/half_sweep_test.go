@@ -13,6 +13,7 @@ import (
 
 // The backup leads for a moment, in which its sweep passes a deadline that is still far off. It leads again just before that is due.
 func TestASweepThatWasLeftHalfDoneDelaysNoTimeout(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ retain, timeout, firstSweep time.Duration }{
 		"short retention": {80 * time.Second, 75 * time.Second, 5 * time.Second},
 		"long timeout":    {24 * time.Hour, 3 * time.Hour, time.Minute},

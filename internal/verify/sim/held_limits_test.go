@@ -13,6 +13,7 @@ import (
 
 // Each search outlasts its sender's patience, so the key's refusals never end.
 func TestEventsThatComeAfterADeadlineDoNotHoldItBack(t *testing.T) {
+	t.Parallel()
 	for name, every := range map[string]time.Duration{"one at a time": 4500 * ms, "always one behind": 3900 * ms} {
 		t.Run(name, func(t *testing.T) {
 			s := heldStage(t, 4*time.Second)
@@ -43,6 +44,7 @@ func (s *stage) inconclusiveFor(reason verdict.Reason, acked func() bool) error 
 
 // The home can't tell that node from a dead one, for which no deadline may wait for long. The sender's retry states no age.
 func TestAnEventThatACutOffNodeHoldsCountsOnlyAfterAShortCut(t *testing.T) {
+	t.Parallel()
 	for cut, want := range map[time.Duration]string{4 * time.Second: "satisfied", 8 * time.Second: "inconclusive overdue"} {
 		t.Run(cut.String(), func(t *testing.T) {
 			s := heldStage(t, 0)
@@ -62,6 +64,7 @@ func TestAnEventThatACutOffNodeHoldsCountsOnlyAfterAShortCut(t *testing.T) {
 
 // The retry reaches another node after the cut has healed, and before a round has told that node of the first arrival.
 func TestARetryRightAfterACutKeepsItsFirstArrival(t *testing.T) {
+	t.Parallel()
 	t.Run("at the home", func(t *testing.T) { retryRightAfterACut(t, func(s *stage) *Node { return s.home }) })
 	t.Run("at the backup", func(t *testing.T) { retryRightAfterACut(t, func(s *stage) *Node { return s.backup }) })
 }

@@ -42,9 +42,14 @@ func (b slowBackground) Run(work func(func() bool), done func()) {
 func heldStage(t *testing.T, search time.Duration) *stage {
 	t.Helper()
 	t.Parallel()
+	return drawnHeldStage(t, 0, search)
+}
+
+func drawnHeldStage(t *testing.T, draw uint64, search time.Duration) *stage {
+	t.Helper()
 	timeouts := Timeouts
 	timeouts.Pending = 3 * time.Second
-	s := stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: timeouts}))
+	s := stageOn(t, New(Options{Seed: 1 + draw, Nodes: 5, Shards: 1, Timeouts: timeouts}))
 	s.putRules(heldRules)
 	for i := range uint64(100) {
 		e := ev("k", "x", "s", i+1)
@@ -93,6 +98,7 @@ func (s *stage) wantAllInTime(acked func() bool, more ...string) {
 }
 
 func TestNoDeadlineFiresWhileANodeHoldsItsEvent(t *testing.T) {
+	t.Parallel()
 	const searched = "k dear violated"
 	t.Run("behind a search", func(t *testing.T) {
 		s := heldStage(t, 20*time.Second)
@@ -174,6 +180,7 @@ func (s *stage) wantTimedOutBy(limit time.Duration) {
 }
 
 func TestARealGapStillTimesOut(t *testing.T) {
+	t.Parallel()
 	t.Run("on a key that is always in a search", func(t *testing.T) {
 		s := heldStage(t, 300*ms)
 		s.ack(s.others[0], askEvent, effectEvent)

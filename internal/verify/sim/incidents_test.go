@@ -249,6 +249,7 @@ func (s *stage) wantNotes(want ...string) {
 }
 
 func TestALateCopyOfAResolveUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.ack(s.home, ev("k", "c", "s", 1))
 	s.resolveAll(s.backup, "first")
@@ -268,6 +269,7 @@ func TestALateCopyOfAResolveUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestAResolveThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
 	for _, later := range []string{"first", "third"} {
 		s := newStage(t, 3, 1)
 		s.ack(s.home, ev("k", "c", "s", 1))
@@ -293,6 +295,7 @@ func TestAResolveThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestAResolutionLastsForARetentionOfItsOwn(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	*s.OpenExpires = false
 	s.ack(s.home, ev("k", "c", "s", 1), ev("k", "end", "s", 2))

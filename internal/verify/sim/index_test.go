@@ -66,6 +66,7 @@ func (s *stage) readsToList() int {
 
 // The third new home has none of the monitors' commits, but only a copy.
 func TestNewHomeReadsOnlyUnfinishedMonitors(t *testing.T) {
+	t.Parallel()
 	for _, thousands := range []int{2, 8} {
 		s := newStage(t, 8, 1)
 		s.retain(thousands)

@@ -27,6 +27,7 @@ func (s *stage) hopAll(keys int, seq uint64, bytes int, within time.Duration) {
 
 // Copying these keys one at a time would take 200 round trips of 10 ms.
 func TestLargeKeysDoNotWaitForACopyWhenAHolderGoes(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*Node){"killed": (*Node).Kill, "hung": func(n *Node) { n.StickDisk(true) }} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -41,6 +42,7 @@ func TestLargeKeysDoNotWaitForACopyWhenAHolderGoes(t *testing.T) {
 }
 
 func TestRestartBesideLargeKeysCopiesNothing(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
@@ -88,6 +90,7 @@ func TestRestartBesideAHugeKeyCopiesOnlyThatKey(t *testing.T) {
 
 // Whatever becomes of the shard while a successor has only the huge key, that key's last hop is kept and the shard becomes whole.
 func TestInterimSuccessorForAHugeKeyLosesNothing(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*stage){
 		"the holder never returns": func(s *stage) { destroy(s.backup) },
 		"it returns empty":         func(s *stage) { destroy(s.backup); s.backup.Start() },
@@ -123,6 +126,7 @@ func TestInterimSuccessorForAHugeKeyLosesNothing(t *testing.T) {
 
 // The holder fails just as the view takes its successor's role back, so the successor has the only second copy of the last hop.
 func TestSuccessorKeepsAHugeKeyWhileItsRoleIsTakenBack(t *testing.T) {
+	t.Parallel()
 	for _, successor := range []string{"the witness", "a spare"} {
 		t.Run(successor, func(t *testing.T) {
 			t.Parallel()
@@ -165,27 +169,29 @@ func TestSuccessorKeepsAHugeKeyWhileItsRoleIsTakenBack(t *testing.T) {
 func TestACrashLeavesRoomForTheHopsOfLargeKeys(t *testing.T) {
 	t.Parallel()
 	const keys, each, gap = 2000, 1000, 7 * ms
-	s := slowStage(t, 5, 5)
-	s.hopAll(keys, 1, 10_000, time.Minute)
-	hosts := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == s.witness })
-	s.ByteTime = time.Microsecond
-	longestWait := func(first int, gap time.Duration) (longest time.Duration) {
-		acked := 0
-		for i := range each {
-			began := s.Now
-			s.Send(hosts[i%3], sized(fmt.Sprint("k", first+i), 2, 10), func(request.Result) { acked, longest = acked+1, max(longest, s.Now-began) })
-			s.Run(gap)
+	known.InSomeDraw(t, 8, "a hop waited", func(draw uint64) error {
+		s := drawnSlowStage(t, draw, 5, 5)
+		s.hopAll(keys, 1, 10_000, time.Minute)
+		hosts := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == s.witness })
+		s.ByteTime = time.Microsecond
+		longestWait := func(first int, gap time.Duration) (longest time.Duration) {
+			acked := 0
+			for i := range each {
+				began := s.Now
+				s.Send(hosts[i%3], sized(fmt.Sprint("k", first+i), 2, 10), func(request.Result) { acked, longest = acked+1, max(longest, s.Now-began) })
+				s.Run(gap)
+			}
+			s.await(time.Minute, "every hop is done", func() bool { return acked == each })
+			return longest
 		}
-		s.await(time.Minute, "every hop is done", func() bool { return acked == each })
-		return longest
-	}
-	if calm := longestWait(0, gap*3/4); calm > time.Second {
-		t.Fatalf("with no crash, a third more load than this waited %v", calm)
-	}
-	hosts[3].Kill()
-	var late error
-	if longest := longestWait(each, gap); longest > time.Second {
-		late = fmt.Errorf("after the crash a hop waited %v", longest)
-	}
-	known.Bug(t, late, "a hop waited")
+		if calm := longestWait(0, gap*3/4); calm > time.Second {
+			t.Logf("with no crash, a third more load than this waited %v, so this draw shows nothing", calm)
+			return nil
+		}
+		hosts[3].Kill()
+		if longest := longestWait(each, gap); longest > time.Second {
+			return fmt.Errorf("after the crash a hop waited %v", longest)
+		}
+		return nil
+	})
 }

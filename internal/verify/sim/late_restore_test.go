@@ -14,6 +14,7 @@ import (
 
 // The seeds may have founded an empty cluster by then, which must yield.
 func TestARestoreWhoseOnlyPreparedNodeIsNoSeedAndStartsLate(t *testing.T) {
+	t.Parallel()
 	for seed := range short.Or[uint64](4, 20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -44,6 +44,7 @@ func TestALateStarterMovesNoTimeForward(t *testing.T) {
 func TestASurvivorOfAShortOutageMovesNoTimeForward(t *testing.T) { surviveAShortOutage(t, 0) }
 
 func TestASurvivorThatIsUnderASecondAheadMovesNoTimeForward(t *testing.T) {
+	t.Parallel()
 	surviveAShortOutage(t, time.Second)
 }
 

@@ -13,21 +13,22 @@ func TestVerdictsThatTwoDeadGatewaysLostComeWithTheView(t *testing.T) {
 	for i := range 2 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
-			p := newBusyPair(t, *firstSeed, 16)
-			first, second := p.gateways[p.host][i], p.gateways[p.follower][1-i]
-			p.sicken(first, (*Node).PowerOff)
-			if p.load(200 * ms); second != first {
-				p.sicken(second, (*Node).PowerOff)
-			}
-			p.load(100 * ms)
-			if p.awaitAll(); p.worst > 700*ms {
-				t.Errorf("a verdict took %v", p.worst)
-			}
-			var late error
-			if p.worst > 22*ms { // as beside one dead gateway
-				late = fmt.Errorf("a verdict waited %v for the view", p.worst)
-			}
-			known.Bug(t, late, "for the view")
+			known.InSomeDraw(t, 12, "for the view", func(draw uint64) error {
+				p := newBusyPair(t, *firstSeed+draw, 16)
+				first, second := p.gateways[p.host][i], p.gateways[p.follower][1-i]
+				p.sicken(first, (*Node).PowerOff)
+				if p.load(200 * ms); second != first {
+					p.sicken(second, (*Node).PowerOff)
+				}
+				p.load(100 * ms)
+				if p.awaitAll(); p.worst > 700*ms {
+					t.Errorf("a verdict took %v", p.worst)
+				}
+				if p.worst > 22*ms { // as beside one dead gateway
+					return fmt.Errorf("a verdict waited %v for the view", p.worst)
+				}
+				return nil
+			})
 		})
 	}
 }

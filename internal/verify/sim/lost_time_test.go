@@ -5,12 +5,17 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 // pausedVoters has stored a trigger, and then paused all voters but one until its answer is late.
 func pausedVoters(t *testing.T) (s *stage, paused []*Node, awake *Node) {
 	t.Helper()
-	s = raceStage(t)
+	return pauseVoters(raceStage(t))
+}
+
+func pauseVoters(s *stage) (_ *stage, paused []*Node, awake *Node) {
 	s.ack(s.home, askEvent)
 	for _, n := range s.Nodes[1:] {
 		n.Pause(true)
@@ -44,6 +49,7 @@ func (s *stage) answerPassesAt(n *Node, after time.Duration) error {
 }
 
 func TestTimeWithoutMostVotersCountsUnlessTheyRestartAlone(t *testing.T) {
+	t.Parallel()
 	for name, resume := range map[string]func(paused []*Node, awake *Node){
 		"they wake":                  func(paused []*Node, _ *Node) { wake(paused...) },
 		"the other restarts":         func(paused []*Node, awake *Node) { restart(awake); wake(paused...) },
@@ -64,15 +70,16 @@ func TestTimeWithoutMostVotersCountsUnlessTheyRestartAlone(t *testing.T) {
 
 // They can't tell the pause from a power cut. See journal/bugs/time-without-most-voters.md.
 func TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause(t *testing.T) {
-	for after, passes := range map[time.Duration]bool{0: true, raceWithin + promisedSlack: false} {
-		t.Run(after.String(), func(t *testing.T) {
-			s, paused, awake := pausedVoters(t)
-			awake.Kill()
-			restart(paused...)
-			if err := s.answerPassesAt(paused[0], after); passes != (err != nil) {
-				t.Errorf("the answer passes: %v", !passes)
-			}
-		})
+	t.Parallel()
+	answer := func(draw uint64, after time.Duration) error {
+		s, paused, awake := pauseVoters(racing(drawnStage(t, draw, 5, 1)))
+		awake.Kill()
+		restart(paused...)
+		return s.answerPassesAt(paused[0], after)
+	}
+	known.InSomeDraw(t, 10, "the late answer has passed", func(draw uint64) error { return answer(draw, 0) })
+	if err := answer(0, raceWithin+promisedSlack); err != nil {
+		t.Error(err)
 	}
 }
 

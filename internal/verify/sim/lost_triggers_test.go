@@ -28,6 +28,7 @@ func loseAnOpenTrigger(t *testing.T, rules string) *stage {
 }
 
 func TestATriggerThatIsRepeatedAfterItsStateWasLostGetsNoNewDeadline(t *testing.T) {
+	t.Parallel()
 	for within, want := range map[string]string{"70s": "inconclusive overdue", "5m": "satisfied"} {
 		t.Run(within, func(t *testing.T) {
 			s := loseAnOpenTrigger(t, "{name: answered, when: ask, expect: answer, within: "+within+"}")
@@ -39,6 +40,7 @@ func TestATriggerThatIsRepeatedAfterItsStateWasLostGetsNoNewDeadline(t *testing.
 }
 
 func TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger(t *testing.T) {
+	t.Parallel()
 	for rule, want := range map[string]string{
 		"answered, within: 70s": "answered inconclusive overdue",
 		"answered, within: 30m": "answered satisfied",
@@ -135,6 +137,7 @@ func TestANewTriggerIsJudgedAfterItsKeysStateWasLost(t *testing.T) {
 }
 
 func TestALostTriggerGetsNoNewDeadlineWhateverItsSourceAndHoweverOftenItIsLost(t *testing.T) {
+	t.Parallel()
 	for source, losses := range map[string]int{"worker-1#1": 1, "worker": 3} {
 		t.Run(source, func(t *testing.T) {
 			s := raceStage(t)
@@ -159,6 +162,7 @@ func TestALostTriggerGetsNoNewDeadlineWhateverItsSourceAndHoweverOftenItIsLost(t
 }
 
 func TestALostTriggersDeadlineFollowsSeveralPuts(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		withins []string
 		want    string
@@ -181,6 +185,7 @@ func TestALostTriggersDeadlineFollowsSeveralPuts(t *testing.T) {
 }
 
 func TestALostTriggerGetsNoMoreTimeWhenItsRulesTrialEnds(t *testing.T) {
+	t.Parallel()
 	for _, within := range []string{"70s", "1h"} {
 		t.Run(within, func(t *testing.T) {
 			s := loseAnOpenTrigger(t, "{name: answered, mode: shadow, when: ask, expect: answer, within: "+within+"}")
@@ -194,6 +199,7 @@ func TestALostTriggerGetsNoMoreTimeWhenItsRulesTrialEnds(t *testing.T) {
 
 // All rules share one bound, which can't tell whose deadline it was.
 func TestALostTriggerKeepsItsTimeAsOtherRulesChange(t *testing.T) {
+	t.Parallel()
 	const answered, other = "{name: answered, when: ask, expect: answer, within: 5m}", ", {name: other, when: open, expect: close, within: "
 	for name, versions := range map[string][]string{
 		"a longer one goes":       {other + "1h}", ""},

@@ -45,6 +45,7 @@ func (s *stage) wantManyCounts(got request.Survey) {
 }
 
 func TestCountingManyRules(t *testing.T) {
+	t.Parallel()
 	s := stageOfManyCounts(t)
 	all := request.Filter{Outcomes: verdict.AllOutcomes}
 

@@ -9,6 +9,7 @@ import (
 
 // The link is cut from the moment at which the new leader is elected, before that has timed any round trip.
 func TestANodeStaysUpWhileItsLinkToANewLeaderIsCut(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{25 * ms, 50 * ms, 100 * ms} {
 		for _, refused := range []bool{false, true} {
 			t.Run(fmt.Sprint(delay, " refused ", refused), func(t *testing.T) {

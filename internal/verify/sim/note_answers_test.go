@@ -35,6 +35,7 @@ func (s *stage) storeEmptyNote(writer string, call uint64) {
 }
 
 func TestANoteReleasesATriggerWhoseEntityHasLeftTheRules(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	host := s.followingSpare()
 	s.ack(host, ev("k", "c", "t", 1, reference("p", 0)))
@@ -47,6 +48,7 @@ func TestANoteReleasesATriggerWhoseEntityHasLeftTheRules(t *testing.T) {
 }
 
 func TestANotesAnswerRevivesNoExpiredKey(t *testing.T) {
+	t.Parallel()
 	timeouts := Timeouts
 	timeouts.Pending, timeouts.Retain, timeouts.RetainIdle = time.Minute, 4*time.Second, time.Hour
 	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: timeouts}))
@@ -62,6 +64,7 @@ func TestANotesAnswerRevivesNoExpiredKey(t *testing.T) {
 }
 
 func TestNotesThatFollowExpiredOnesGetNoVerdict(t *testing.T) {
+	t.Parallel()
 	timeouts := Timeouts
 	timeouts.Retain, timeouts.RetainIdle = 20*time.Second, 20*time.Second
 	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: timeouts}))
@@ -74,6 +77,7 @@ func TestNotesThatFollowExpiredOnesGetNoVerdict(t *testing.T) {
 }
 
 func TestAFrameOfNotesThatOverlapWidelyIsRefused(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	wide := []clientproto.Note{{Count: 1 << 20}}
 	if err := s.storeNotes("p", slices.Repeat(wide, 10)...); !errors.Is(err, notes.ErrTooScattered) {
@@ -86,6 +90,7 @@ func TestAFrameOfNotesThatOverlapWidelyIsRefused(t *testing.T) {
 
 func TestManyReferencesToWritersThatAreGoneLeaveOtherKeysSure(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	for writers, events := range map[int]int{8: 17_000, 1: 67_000} {
 		t.Run(fmt.Sprint(events), func(t *testing.T) {
 			t.Parallel()

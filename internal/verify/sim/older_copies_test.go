@@ -45,6 +45,7 @@ func (n *Node) asides() int { return len((&replica.Disk{Disk: n.disk}).Asides(0)
 
 // The survivor had the first verdicts in its old tables, and the later ones only in its log and in tables that never became whole.
 func TestVerdictsOutliveTwoMachinesWhileTheThirdIsCopiedTo(t *testing.T) {
+	t.Parallel()
 	for _, role := range []string{"backup", "witness"} {
 		for _, plot := range []string{"plain", "restart", "empty disk", "again", "left", "five"} {
 			t.Run(role+"/"+plot, func(t *testing.T) {

@@ -142,6 +142,7 @@ func (s *stage) refuseOnFullDisks(e event.Event, amongMany bool) (acked func() b
 }
 
 func TestAKeyStaysThoughFullDisksRefuseItsEventAmongMany(t *testing.T) {
+	t.Parallel()
 	knownOnlyWith(t, "got expired", func(t *testing.T, amongMany bool) error {
 		timeouts := Timeouts
 		timeouts.Pending, timeouts.Retain, timeouts.RetainIdle = 3*time.Second, 40*time.Second, 40*time.Second

@@ -38,6 +38,7 @@ func differs(got, want any) error {
 }
 
 func TestARestoreOfOlderRulesTurnsNoViolationIntoAPass(t *testing.T) {
+	t.Parallel()
 	const limit = "entity: %s\nrules: [{name: r, when: a as p, assert: p.n <= %d}]\n"
 	s := newStage(t, 3, 1)
 	s.putRules(fmt.Sprintf(limit, Entity, 1))
@@ -62,6 +63,7 @@ func TestARestoreOfOlderRulesTurnsNoViolationIntoAPass(t *testing.T) {
 }
 
 func TestARemovedEntitysRetentionShortensNoRestartsGrace(t *testing.T) {
+	t.Parallel()
 	keepsSeat := func(removed ...cluster.Retention) error {
 		timeouts := Timeouts
 		timeouts.Retain = 20 * time.Second
@@ -92,6 +94,7 @@ func TestARemovedEntitysRetentionShortensNoRestartsGrace(t *testing.T) {
 
 // A member that is not the home does not learn whose verdicts an entry sheds.
 func TestARemovedEntitysRetentionShortensNoGraceAtANewHome(t *testing.T) {
+	t.Parallel()
 	keepsSeat := func(removed ...cluster.Retention) error {
 		timeouts := Timeouts
 		timeouts.Retain = 20 * time.Second
@@ -123,6 +126,7 @@ func TestARemovedEntitysRetentionShortensNoGraceAtANewHome(t *testing.T) {
 }
 
 func TestAHomeThatWasPausedCountsNoVerdictTwice(t *testing.T) {
+	t.Parallel()
 	var broken error
 	for after := time.Duration(0); after < 20*ms && broken == nil; after += ms / 4 {
 		s := newStage(t, 3, 1)

@@ -59,7 +59,8 @@ func TestAReaderIsSureThoughItsWriterDiesJustAfterTheCall(t *testing.T) {
 }
 
 func TestACutAmongVeryDistantNodesGetsNoEventRefused(t *testing.T) {
-	known.Bug(t, refusedBesideACut(t, 200*ms, 0), "events are refused")
+	t.Parallel()
+	known.InSomeDraw(t, 10, "events are refused", func(draw uint64) error { return refusedBesideACut(t, draw, 200*ms, 0) })
 }
 
 func TestTakeoversThatOutpaceTheDisksStarveNoLargeState(t *testing.T) {

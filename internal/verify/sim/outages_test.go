@@ -8,6 +8,7 @@ import (
 
 // The voters go on from their own time, so the trigger has a later one. Cluster time may have passed that when its shard returns.
 func TestALateAnswerDoesNotPassAfterItsTriggerWasStoredWithoutTheVoters(t *testing.T) {
+	t.Parallel()
 	const alone = 9 * time.Second
 	for _, away := range []time.Duration{3 * time.Second, alone} {
 		t.Run(fmt.Sprint("its shard is away for ", away), func(t *testing.T) {
@@ -60,6 +61,7 @@ func TestATimeoutIsNotEarlyThoughItsShardWorkedThroughAnOutage(t *testing.T) {
 
 // Both are emitted while all nodes are down, and reach one whose disk can't say for how long.
 func TestATimelyAnswerCountsAtANodeThatHasLostItsDiskInAnOutage(t *testing.T) {
+	t.Parallel()
 	for name, image := range map[string]func(*Node) Image{"empty": func(*Node) Image { return Image{} }, "old": (*Node).Snapshot} {
 		for i := range 5 {
 			t.Run(fmt.Sprint(name, " ", i), func(t *testing.T) {

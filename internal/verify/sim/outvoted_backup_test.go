@@ -55,6 +55,7 @@ func outgrowSeededBackup(t *testing.T, seed uint64, restoredBefore bool) (s *sta
 
 // The nodes that the backup lacks can elect a leader among themselves. Then both clusters mark their keys, until an operator empties one.
 func TestARestoreWhoseBackupLacksMostVoters(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]func(s *stage, old []*Node){
 		"the others are emptied": func(s *stage, old []*Node) {
 			for _, n := range s.Nodes[len(old):] {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOneFastClockDoesNotSetTheClustersTime(t *testing.T) {
+	t.Parallel()
 	const step = ms / 10 // a clock that leaps by more than a frame's delay has the others follow each leap
 	for _, percent := range []time.Duration{1, 10} {
 		for i := range 4 {
@@ -35,6 +36,7 @@ func TestOneFastClockDoesNotSetTheClustersTime(t *testing.T) {
 
 // Each node takes its turn, so one is the home and one the control group's leader.
 func TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAStandstill(t *testing.T) {
+	t.Parallel()
 	for i := range 5 {
 		for _, suspended := range []time.Duration{200 * ms, 350 * ms, 580 * ms, 1500 * ms} {
 			for _, late := range []time.Duration{300 * ms, 550 * ms, 800 * ms} {
@@ -55,6 +57,7 @@ func TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAStandstill(t *testing.T) {
 
 // The answer goes to the home in a delegation, since a crowd is waiting for the disks.
 func TestACrowdedKeysLateAnswerDoesNotPassAfterAStandstill(t *testing.T) {
+	t.Parallel()
 	for _, suspended := range []time.Duration{200 * ms, 350 * ms, 550 * ms} {
 		t.Run(suspended.String(), func(t *testing.T) {
 			t.Parallel()

@@ -62,6 +62,7 @@ func (s *stage) wantOnThreeDisks(r *Reader) {
 
 // The third is heard while there is no leader to give it a seat. It gets no copy of the tables, so only the log can bring it the verdicts.
 func TestTwoMembersKeepTheVerdictsThatTheyWithholdInTheirLog(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(*stage){
 		"the home goes on":      func(*stage) {},
 		"the backup takes over": func(s *stage) { s.backup.Campaign(0) },
@@ -129,6 +130,7 @@ func TestAThirdMemberKeepsAVerdictThatTwoHaveTrimmed(t *testing.T) {
 
 // The third comes and goes, faster or slower than it is found silent. The ledger checks each verdict.
 func TestAFlappingThirdStopsNoEventAndLosesNoVerdict(t *testing.T) {
+	t.Parallel()
 	for _, led := range []bool{true, false} {
 		for _, span := range []time.Duration{60 * ms, 300 * ms, 700 * ms, 1500 * ms} {
 			t.Run(fmt.Sprint(span, ", with a leader: ", led), func(t *testing.T) {

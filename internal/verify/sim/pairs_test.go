@@ -55,6 +55,7 @@ func between(a, b *Node, far *time.Duration) func(from, to *Node) time.Duration 
 
 // A holder loses every link but one, to another holder, however slow that one is.
 func TestAHolderThatOneOtherHearsStaysUp(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(36) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -85,6 +86,7 @@ func TestAHolderThatOneOtherHearsStaysUp(t *testing.T) {
 
 // A holder that was cut off from both others regains only its slow link to the one that does not lead.
 func TestTwoStopPublishingAloneOnceEitherHearsTheThird(t *testing.T) {
+	t.Parallel()
 	for _, far := range []time.Duration{0, 100 * ms, 200 * ms, 400 * ms} {
 		t.Run(far.String(), func(t *testing.T) {
 			t.Parallel()
@@ -170,6 +172,7 @@ func TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader(t *testing.T) {
 
 // Only the node that returns can reach the third. It gets no time at all in which to publish on two disks.
 func TestANodeThatIsAdmittedAsOneOfTwoFirstAsksForTheThird(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -206,6 +209,7 @@ func TestANodeThatIsAdmittedAsOneOfTwoFirstAsksForTheThird(t *testing.T) {
 
 // Such a node answers beats, but can't be the third copy.
 func TestTwoPublishBesideAThirdWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -223,6 +227,7 @@ func TestTwoPublishBesideAThirdWhoseDiskHangs(t *testing.T) {
 
 // The third's answers stop for a round trip, which is longer than a node may be silent. Its own beats stop for only half of that.
 func TestAHolderStaysUpWhenItsLastLinkSlowsAsTheOtherIsCut(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -239,6 +244,7 @@ func TestAHolderStaysUpWhenItsLastLinkSlowsAsTheOtherIsCut(t *testing.T) {
 
 // No leader is left to admit the third's new process, so no view names it.
 func TestTwoStopPublishingAloneOnceTheThirdHasRestarted(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"own", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
@@ -269,6 +275,7 @@ func TestTwoStopPublishingAloneOnceTheThirdHasRestarted(t *testing.T) {
 
 // Of five holders two are leaving, and can't finish. A third then loses every link but a slow one to a holder that stays.
 func TestLeavingHoldersDoNotCallDownAThirdThatAnotherHears(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -62,6 +62,7 @@ func (s *stage) canBear(cut links) (led bool) {
 
 // Each cut leaves pairs of nodes that are up, and have no third that both reach.
 func TestNodesThatAreUpServeAllKeysBesideAPartialCut(t *testing.T) {
+	t.Parallel()
 	cuts := map[string]func(*stage) links{
 		"a zone keeps one link": func(s *stage) links {
 			zone := s.Nodes[0].Zone

@@ -35,6 +35,7 @@ func (s *stage) wantAnswered(after time.Duration, want bool, answers ...*answer)
 }
 
 func TestDeferrableCommitsShareTheirSyncs(t *testing.T) {
+	t.Parallel()
 	s := patientStage(t)
 	syncs := func() uint64 { return s.home.Syncs + s.backup.Syncs + s.witness.Syncs }
 	before := syncs()
@@ -50,6 +51,7 @@ func TestDeferrableCommitsShareTheirSyncs(t *testing.T) {
 }
 
 func TestNobodyWaitsForADeferrableCommit(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(*stage){
 		"a verdict of another key":  func(s *stage) { s.submit(s.others[1], ev("other", "c", "p", 1)) },
 		"the key's next event here": func(s *stage) { s.submit(s.others[0], ev("k", "b", "p", 2)) },
@@ -72,6 +74,7 @@ func TestNobodyWaitsForADeferrableCommit(t *testing.T) {
 }
 
 func TestPatientHomeStillSyncsForOthers(t *testing.T) {
+	t.Parallel()
 	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 12, Timeouts: Timeouts}))
 	s.missBeat()
 	for i := range 12 { // every home has some to keep back

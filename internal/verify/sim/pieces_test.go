@@ -144,6 +144,7 @@ func TestAMissingPieceIsALostState(t *testing.T) {
 }
 
 func TestAnUnreadableStateIsALostState(t *testing.T) {
+	t.Parallel()
 	for name, prompt := range map[string]func(*stage){
 		"an event":   func(s *stage) { s.ack(s.others[1], ev("k", "x", "t", 1)) },
 		"a deadline": func(s *stage) { s.Run(s.Pending + time.Second) },

@@ -18,6 +18,7 @@ func (s *stage) handOver(n *Node, begin func(*control.Control)) {
 
 // A node turns senders away in its last moments, when no round asks for its word any more. They try again after a second.
 func TestADeadlineWaitsForAnAnswerThatAStoppingNodeHasRefused(t *testing.T) {
+	t.Parallel()
 	for name, begin := range map[string]func(*control.Control){"a restart": (*control.Control).Restart, "a leave": (*control.Control).Leave} {
 		for _, farewell := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", farewell ", farewell), func(t *testing.T) {
@@ -42,6 +43,7 @@ func TestADeadlineWaitsForAnAnswerThatAStoppingNodeHasRefused(t *testing.T) {
 
 // The node's absence holds timeouts back, and so does its start.
 func TestATimeoutIsPromptWheneverARestartedNodeReturns(t *testing.T) {
+	t.Parallel()
 	for away := 100 * ms; away < 4*time.Second; away += 450 * ms {
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
 			s := raceStage(t)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -745,11 +746,17 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 	t.Parallel()
 	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
 	var runs errgroup.Group
-	runs.SetLimit(runtime.GOMAXPROCS(0)/4 + 1) // a random run takes all cores, and a script one
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	controls := map[[2]string]func() (string, int){}
 	for _, b := range bugs {
 		for _, test := range b.tests {
+			same := [2]string{b.beside, test}
+			if controls[same] == nil {
+				controls[same] = sync.OnceValues(func() (string, int) { return runMutant(t, binary, b.beside, onOneCore(test, "-seeds=2")...) })
+			}
+			control := controls[same]
 			runs.Go(func() error {
-				t.Run(b.name+"/"+test, func(t *testing.T) { b.wantFoundBy(t, binary, test) })
+				t.Run(b.name+"/"+test, func(t *testing.T) { b.wantFoundBy(t, binary, test, control) })
 				return nil
 			})
 		}
@@ -757,12 +764,16 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 	_ = runs.Wait()
 }
 
-func (b bug) wantFoundBy(t *testing.T, binary, test string) {
-	only := "-test.run=^" + test + "$"
-	if out, code := runMutant(t, binary, b.beside, only, "-seeds=2"); code != 0 {
+// onOneCore returns the arguments for one test. On more cores, a random run would begin seeds past the first that fails.
+func onOneCore(test string, flags ...string) []string {
+	return append([]string{"-test.run=^" + test + "$", "-test.cpu=1"}, flags...)
+}
+
+func (b bug) wantFoundBy(t *testing.T, binary, test string, control func() (string, int)) {
+	if out, code := control(); code != 0 {
 		t.Fatalf("it fails without the bug:\n%s", out)
 	}
-	out, code := runMutant(t, binary, b.beside+" "+b.name, only, "-seeds=3000", "-failures=1")
+	out, code := runMutant(t, binary, b.beside+" "+b.name, onOneCore(test, "-seeds=3000", "-failures=1")...)
 	stopped := code == 2 && b.stops != "" // only random runs recover from a panic
 	if code != 1 && !stopped || !strings.Contains(out, "--- FAIL: "+test) || !strings.Contains(out, b.stops) {
 		t.Fatalf("no check failed, and the exit code is %d:\n%s", code, out)
@@ -798,6 +809,7 @@ func TestLostStatesAreFoundWithoutASweep(t *testing.T) {
 }
 
 func TestAuditFindsPlantedBugs(t *testing.T) {
+	t.Parallel()
 	if !*withAudit {
 		t.Skip("give -audit to run this")
 	}
@@ -807,6 +819,7 @@ func TestAuditFindsPlantedBugs(t *testing.T) {
 			continue
 		}
 		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
 			args := []string{"audit", "--short", "--scenario", b.scenario}
 			if out, code := runMutant(t, binary, b.given, args...); code != 0 {
 				t.Fatalf("it fails without the bug:\n%s", out)

@@ -76,6 +76,7 @@ func (s *stage) giveUpAcross(keys []string, before time.Duration, stop func(*sta
 }
 
 func TestAPlannedStopProlongsNoQuestion(t *testing.T) {
+	t.Parallel()
 	eachPlannedStop(t, []time.Duration{15 * time.Second, 8 * time.Second, 3 * time.Second, 200 * ms}, func(s *stage, before time.Duration, stop func(*stage)) {
 		if err := s.giveUpAcross([]string{"k"}, before, stop); err != nil {
 			s.t.Error(err)
@@ -84,6 +85,7 @@ func TestAPlannedStopProlongsNoQuestion(t *testing.T) {
 }
 
 func TestATimelyNoteCountsAcrossAPlannedStop(t *testing.T) {
+	t.Parallel()
 	eachPlannedStop(t, []time.Duration{15 * time.Second, 3 * time.Second, 200 * ms}, func(s *stage, before time.Duration, stop func(*stage)) {
 		b := s.orderedPair()
 		p := s.NewWriter("p", nil)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestARefusedEventGivesNoEdgesToTheOneThatStands(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	b := s.orderedPair()
 	p := s.NewWriter("p", nil)
@@ -25,6 +26,7 @@ func TestARefusedEventGivesNoEdgesToTheOneThatStands(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffGivesUpNoQuestion(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := stageOn(t, New(Options{Seed: seed + 1, Nodes: 5, Shards: 1, Timeouts: Timeouts}))
@@ -42,6 +44,7 @@ func TestANodeThatIsCutOffGivesUpNoQuestion(t *testing.T) {
 }
 
 func TestAHomeThatReachesNobodyGivesUpNoQuestion(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	b := s.orderedPair()
 	p := s.NewWriter("p", nil)
@@ -58,6 +61,7 @@ func TestAHomeThatReachesNobodyGivesUpNoQuestion(t *testing.T) {
 }
 
 func TestANodeInACrashLoopProlongsNoQuestion(t *testing.T) {
+	t.Parallel()
 	for name, victim := range map[string]func(*stage) *Node{
 		"a guest":     func(s *stage) *Node { return s.AddNode(false) },
 		"the witness": func(s *stage) *Node { return s.witness },
@@ -88,6 +92,7 @@ func TestANodeInACrashLoopProlongsNoQuestion(t *testing.T) {
 
 func TestABacklogProlongsAQuestion(t *testing.T) {
 	short.Skip(t)
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	flood := s.flooder(s.spares[0])
 	s.ack(s.backup, ev("k", "c", "t", 1, reference("p", 0)))
@@ -100,6 +105,7 @@ func TestABacklogProlongsAQuestion(t *testing.T) {
 }
 
 func TestANotesAnswerMovesNoMonitor(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.backup, ev("k", "c", "t", 1, reference("p", 0)))
 	s.ack(s.witness, ev("k", "x", "u", 1))

@@ -31,6 +31,7 @@ func (s *stage) follow(n *Node) *Reader {
 }
 
 func TestRepeatAndConflictWaitForThreeDisks(t *testing.T) {
+	t.Parallel()
 	for stuck := range uint(1 << 5) {
 		if bits.OnesCount(stuck) != 3 {
 			continue
@@ -60,6 +61,7 @@ func TestRepeatAndConflictWaitForThreeDisks(t *testing.T) {
 
 // Without the control group, nobody can be replaced.
 func TestNoSingleMemberHoldsUpAVerdict(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*Node){
 		"stuck disk": func(n *Node) { n.StickDisk(true) },
 		"paused":     func(n *Node) { n.Pause(true) },
@@ -83,6 +85,7 @@ func TestNoSingleMemberHoldsUpAVerdict(t *testing.T) {
 
 // The event that only the witness has was never acknowledged, so a new leader may take it up or do without it.
 func TestWitnessAheadKeepsOrLosesItsTail(t *testing.T) {
+	t.Parallel()
 	for _, heard := range []bool{true, false} {
 		t.Run(fmt.Sprint("heard ", heard), func(t *testing.T) {
 			s := watchedStage(t, 5)
@@ -111,6 +114,7 @@ func TestWitnessAheadKeepsOrLosesItsTail(t *testing.T) {
 
 // The old home gets no news of its successor, and the members get its entries.
 func TestDeposedHomeAnswersNothing(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 5)
 	s.holdViews(s.home)
 	s.drop(func(_, to *Node, kind peerproto.Kind) bool { return to == s.home && kind != kindAck })
@@ -127,6 +131,7 @@ func TestDeposedHomeAnswersNothing(t *testing.T) {
 
 // No view tells of a takeover, so only the members' promises stop the home.
 func TestOvertakenHomeAnswersNothing(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 5)
 	s.drop(func(_, to *Node, kind peerproto.Kind) bool { return to == s.home && kind != kindAck })
 	s.ack(s.others[0], ev("k", "c", "s", 1))
@@ -138,6 +143,7 @@ func TestOvertakenHomeAnswersNothing(t *testing.T) {
 
 // The witness and a spare promise while the entry waits for their disks. Their answers then let the old home acknowledge it.
 func TestPromiseReportsUnsyncedEntries(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 5)
 	slow := []*Node{s.witness, s.spares[0]}
 	s.drop(func(from, to *Node, kind peerproto.Kind) bool {
@@ -160,6 +166,7 @@ func TestPromiseReportsUnsyncedEntries(t *testing.T) {
 
 // The home spreads an entry of its earlier ballot to three disks. The backup's log has a later ballot, and still replaces it.
 func TestEntryOfAnEarlierBallotCommitsOnlyWithALaterOne(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 5)
 	s.ack(s.home, ev("first", "a", "s", 1))
 	r := s.follow(s.home)
@@ -190,6 +197,7 @@ func TestEntryOfAnEarlierBallotCommitsOnlyWithALaterOne(t *testing.T) {
 
 // The backup cannot tell that the home's commit reached a second holder, so it logs that version again.
 func TestVersionThatIsLoggedTwiceGetsOneMark(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.wantVerdicts()
@@ -209,6 +217,7 @@ func TestVersionThatIsLoggedTwiceGetsOneMark(t *testing.T) {
 
 // While the backup lags, the second copy of a small state is in a spare's log.
 func TestSpareGetsWholeStates(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 5)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.Run(time.Second)
@@ -249,6 +258,7 @@ func TestLargeHopIsNotDoneByATakeover(t *testing.T) {
 }
 
 func TestShortAbsenceCopiesNothing(t *testing.T) {
+	t.Parallel()
 	absences := map[string]func(*Node) (comeBack func()){
 		"pause":   func(n *Node) func() { n.Pause(true); return func() { n.Pause(false) } },
 		"cut":     func(n *Node) func() { n.Cut(true, true); return func() { n.Cut(false, false) } },
@@ -289,6 +299,7 @@ func TestShortAbsenceCopiesNothing(t *testing.T) {
 
 // The last commit is on the home and the spares. After a power cut, the disks that answer first all lack it.
 func TestPowerCutWaitsForEveryDiskThatMayHaveACommit(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ oldHome, emptySpare bool }{"an old disk": {oldHome: true}, "an empty disk": {}, "two empty disks": {emptySpare: true}} {
 		t.Run(name, func(t *testing.T) {
 			s := watchedStage(t, 5)
@@ -324,6 +335,7 @@ func TestPowerCutWaitsForEveryDiskThatMayHaveACommit(t *testing.T) {
 
 // Three machines become spares, and the power fails before any leader has written to them. Their disks lack nothing.
 func TestPowerCutAmongNewSparesNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{8, 5} { // the spares are old machines, or join after the shard's last entry
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) { cutPowerAmongNewSpares(watchedStage(t, nodes)) })
 	}
@@ -351,6 +363,7 @@ func cutPowerAmongNewSpares(s *stage) {
 
 // One machine is down while the other two go on. Then one of those comes back from a backup, and the other is late.
 func TestOldDiskAndLateMachineLoseNoVerdict(t *testing.T) {
+	t.Parallel()
 	for down := range 3 {
 		for step := 1; step <= 2; step++ {
 			t.Run(fmt.Sprint(down, step), func(t *testing.T) {
@@ -381,6 +394,7 @@ func TestOldDiskAndLateMachineLoseNoVerdict(t *testing.T) {
 }
 
 func TestCutLinkPublishesNoVerdictOnTwoMachines(t *testing.T) {
+	t.Parallel()
 	for i := range 3 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			s := watchedStage(t, 3)

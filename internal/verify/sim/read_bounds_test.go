@@ -11,6 +11,7 @@ import (
 )
 
 func TestReadersThatBeginTogetherTakeTurns(t *testing.T) {
+	t.Parallel()
 	const shards = 32
 	s := newStage(t, 3, shards)
 	s.violate("k", 100)
@@ -43,6 +44,7 @@ func TestReadersThatBeginTogetherTakeTurns(t *testing.T) {
 }
 
 func TestALookupGathersNoMoreThanItCanList(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	key := strings.Repeat("k", 50_000)
 	for seq := uint64(1); seq < 1500; {

@@ -11,6 +11,7 @@ import (
 
 // The witness recovers only the state that its tail leads to. The backup has that entry as a change to the state before.
 func TestCopyAfterRecoveryErasesNoState(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.Run(2 * time.Second)

@@ -3,6 +3,7 @@ package sim
 import "testing"
 
 func TestSeedsOfStateRecovery(t *testing.T) {
+	t.Parallel()
 	for name, seed := range map[string]uint64{
 		"a copy is due before the recovered tail is applied": 1219052,
 		"a monitor goes on without a lost piece":             1131252,

@@ -67,6 +67,7 @@ func (s *stage) wantJudged() {
 }
 
 func TestAWriterWhoseNodeDiesAnswersThroughAnother(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	p := s.NewWriter("p", s.home)
 	_, ref := lateNews(p, s.orderedPair())
@@ -77,6 +78,7 @@ func TestAWriterWhoseNodeDiesAnswersThroughAnother(t *testing.T) {
 }
 
 func TestTheHomeAsksForAnEventWhoseHostHasDied(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	p := s.NewWriter("p", nil)
 	_, ref := lateNews(p, s.orderedPair())
@@ -89,6 +91,7 @@ func TestTheHomeAsksForAnEventWhoseHostHasDied(t *testing.T) {
 }
 
 func TestAKilledWriterDelaysOnlyItsEventsAndMakesThemUnsure(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.keepDoubt()
 	p := s.NewWriter("p", s.home)
@@ -105,6 +108,7 @@ func TestAKilledWriterDelaysOnlyItsEventsAndMakesThemUnsure(t *testing.T) {
 }
 
 func TestAnAnswerThatWaitsForANoteHasMetItsDeadline(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	trigger := ev("k", "d", "s", 1)
 	trigger.Attrs = []byte(`{"n":3}`)
@@ -121,6 +125,7 @@ func TestAnAnswerThatWaitsForANoteHasMetItsDeadline(t *testing.T) {
 }
 
 func TestStoredNotesLastWhileTheyAreRead(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	p := s.NewWriter("p", s.home)
 	call := p.Open(func() []clientproto.Part { return nil })
@@ -149,6 +154,7 @@ func TestStoredNotesLastWhileTheyAreRead(t *testing.T) {
 
 // A flow that lives long has a chain of notes that is as long. It must not cost each of its events that many questions.
 func TestALongChainOfNotesIsCheapAndOutlivesItsStart(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	p := s.NewWriter("p", s.home)
 	p.Forgets = 1
@@ -172,6 +178,7 @@ func TestALongChainOfNotesIsCheapAndOutlivesItsStart(t *testing.T) {
 }
 
 func TestEventsThatHoldOneReferenceShareItsFinalNote(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	p := s.NewWriter("p", s.home)
 	call, ref := lateNews(p, s.orderedPair())
@@ -197,6 +204,7 @@ func TestEventsThatHoldOneReferenceShareItsFinalNote(t *testing.T) {
 
 // Each step of a batch job follows a transaction that wrote an event of the step's key, and the job's flow keeps all those references.
 func TestAJobWithThousandsOfNotesIsJudgedAsItGoes(t *testing.T) {
+	t.Parallel()
 	const steps = 3000
 	s := newStage(t, 3, 1)
 	p := s.NewWriter("p", s.home)
@@ -222,6 +230,7 @@ func TestAJobWithThousandsOfNotesIsJudgedAsItGoes(t *testing.T) {
 
 // The call had ended before the key began, so its note can have said nothing of that key.
 func TestATokenThatIsOlderThanItsNotesLeavesANewKeySure(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	p := s.NewWriter("p", s.home)
 	call := p.Open(func() []clientproto.Part { return nil })

@@ -38,6 +38,7 @@ func (s *stage) askAndAnswer(keys int, host *Node, pause time.Duration) (answer 
 }
 
 func TestADeadlineWaitsForEventsThatWereRefusedInAnOutage(t *testing.T) {
+	t.Parallel()
 	for name, victims := range map[string]func(*stage) []*Node{
 		"all members":      func(s *stage) []*Node { return []*Node{s.home, s.backup, s.witness} },
 		"both holders":     func(s *stage) []*Node { return []*Node{s.home, s.backup} },
@@ -118,6 +119,7 @@ func TestADeadlineWaitsForANodeThatIsUpAndUnheardForSeconds(t *testing.T) {
 
 // The node restarts between its last refusal and the sender's next try, just before the shard returns.
 func TestADeadlineWaitsForARefusalAtANodeThatHasRestarted(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
 			s := heldStage(t, 0)
@@ -203,6 +205,7 @@ func TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted(t *testing.T) {
 
 // No node has a copy of these answers. Those of even keys are refused in time, and the others late.
 func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
+	t.Parallel()
 	const keys = 3000
 	restart := func(n *Node) { n.PowerOff(); n.Start() }
 	for name, c := range map[string]struct {
@@ -269,6 +272,7 @@ func retryBesideACut(t *testing.T, cut bool) error {
 }
 
 func TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival(t *testing.T) {
+	t.Parallel()
 	t.Run("with no cut", func(t *testing.T) {
 		if err := retryBesideACut(t, false); err != nil {
 			t.Error(err)
@@ -283,6 +287,7 @@ func TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival(t *testing.T) {
 
 // Answers on even keys are refused just in time, and the others late. All retries are stored before the true stamps reach the home.
 func TestAnArrivalCountsThoughItsRetryHasOvertakenIt(t *testing.T) {
+	t.Parallel()
 	cut := func(first *Node, on bool) { first.Cut(on, on) }
 	for fault, c := range map[string]struct {
 		keys   int
@@ -361,6 +366,7 @@ func retryAtAHostThatCrashes(t *testing.T, cut bool) error {
 }
 
 func TestAnArrivalCountsThoughTheHostOfItsRetryCrashes(t *testing.T) {
+	t.Parallel()
 	withAndWithout(t, retryAtAHostThatCrashes)
 }
 
@@ -417,6 +423,7 @@ func retryAfterASlowNodesDeath(t *testing.T, overloaded bool) error {
 }
 
 func TestAnAnswerKeepsItsArrivalIfItsOverloadedNodeDies(t *testing.T) {
+	t.Parallel()
 	t.Run("with no overload", func(t *testing.T) {
 		if err := retryAfterASlowNodesDeath(t, false); err != nil {
 			t.Error(err)
@@ -432,6 +439,7 @@ func TestAnAnswerKeepsItsArrivalIfItsOverloadedNodeDies(t *testing.T) {
 // A client keeps a window of its refused events in flight, and they take turns. So in an outage each is tried seldom,
 // and a starved cluster then takes far longer than limits.RefusedLease for the backlog.
 func TestADeadlineWaitsForABacklogThatTakesTurns(t *testing.T) {
+	t.Parallel()
 	const keys, window, pace = 400, 100, 4 * time.Second
 	for name, nodes := range map[string]int{"at one node": 1, "at two in turn": 2} {
 		t.Run(name, func(t *testing.T) {

@@ -31,6 +31,7 @@ func TestAHostWhoseCommitsAreDroppedHoldsNoDeadlineForLong(t *testing.T) {
 }
 
 func TestARefusedCauseIsNotMissingIfItsOverloadedNodeDies(t *testing.T) {
+	t.Parallel()
 	for phase := time.Duration(0); phase < 500*ms; phase += 100 * ms { // of the restart, within a round of watermarks
 		t.Run(phase.String(), func(t *testing.T) {
 			t.Parallel()
@@ -71,6 +72,7 @@ func expiringStage(t *testing.T) *stage {
 
 // A key with an open deadline expires only once that has fired, so its refused event must not hold that for good either.
 func TestExpiryMakesRoomThoughFullDisksRefuseAnEventOfEveryKey(t *testing.T) {
+	t.Parallel()
 	for stored, refused := range map[string]string{"a": "b", "ask": "answer"} {
 		t.Run(refused, func(t *testing.T) {
 			const keys = 300

@@ -10,6 +10,7 @@ import (
 
 // A reset may have taken a late event from a key that had ended, and nobody may ever ask about that key again.
 func TestAResetMarksEndedMonitorsUnprompted(t *testing.T) {
+	t.Parallel()
 	for name, reset := range mildResets {
 		t.Run(name, func(t *testing.T) {
 			s := stageOfNine(t)

@@ -15,6 +15,7 @@ func (s *stage) wantNoSeat(n *Node, during time.Duration) {
 
 // A node with no seat writes nothing, so only a probe shows that its disk hangs.
 func TestSeatlessNodeWithAStuckDiskGetsNoSeat(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 6, 12)
 	n := s.Nodes[5]
 	n.Kill()
@@ -28,6 +29,7 @@ func TestSeatlessNodeWithAStuckDiskGetsNoSeat(t *testing.T) {
 }
 
 func TestNodeThatKeepsStallingGetsNoSeat(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 12)
 	n := s.Nodes[4]
 	n.Pause(true)

@@ -9,6 +9,7 @@ import (
 
 // The other holder is restarting, so nothing is copied. Each absence is shorter than the timeout.
 func TestHolderThatCameBackGetsAWholeTimeoutAgain(t *testing.T) {
+	t.Parallel()
 	for name, stay := range map[string]func(*stage){
 		"it commits a hop": func(s *stage) { s.ack(s.witness, ev("other", "a", "s", 1)); s.Run(600 * ms) },
 		"it is idle":       func(s *stage) { s.Run(3 * time.Second) },

@@ -228,6 +228,7 @@ func TestARollCallCostsNothingUntilItIsWanted(t *testing.T) {
 }
 
 func TestWhoeverIsAwayIsAwaitedForThePendingTimeout(t *testing.T) {
+	t.Parallel()
 	restart := func(n *Node) func() {
 		n.Kill()
 		return n.Start
@@ -288,6 +289,7 @@ func TestWhoeverIsAwayIsAwaitedForThePendingTimeout(t *testing.T) {
 }
 
 func TestASenderThatMovesOrFinishesIsNotAwaited(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*stage, *Sender){
 		"it finishes":                 func(_ *stage, s *Sender) { s.Finish() },
 		"it leaves a silent stream":   func(st *stage, s *Sender) { s.Move(st.witness) },
@@ -359,6 +361,7 @@ func TestASenderThatDiesIsReportedThoughNothingIsInDoubt(t *testing.T) {
 
 // Both die with an event while every node is down. Nothing shows that the one which began in that time has ever run.
 func TestOnlyASenderThatHasReachedANodeIsMissedAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	for beganBefore, want := range map[bool]cluster.Hearing{true: cluster.NeverHeard, false: cluster.AllHeard} {
 		t.Run(fmt.Sprint("it began before: ", beganBefore), func(t *testing.T) {
 			s := raceStage(t)
@@ -408,6 +411,7 @@ func TestARollThatASenderPassesOverIsRepeated(t *testing.T) {
 
 // Only the lost disk had the senders' names. One of them lives, and goes to another node.
 func TestASenderThatIsLostWithItsNodeIsReported(t *testing.T) {
+	t.Parallel()
 	for name, returns := range map[string]bool{"the node stays away": false, "it returns with an empty disk": true} {
 		t.Run(name, func(t *testing.T) {
 			s, sender := rollStage(t)

@@ -46,6 +46,7 @@ func (s *stage) shardsLackingRoom() (n int) {
 }
 
 func TestFullDisksRefuseEventsAndStillServeReadsAndExpiry(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 10)
 	s.ackAll("k", 20, "a", 1)
 	capacity := uint64(6)
@@ -72,6 +73,7 @@ func TestFullDisksRefuseEventsAndStillServeReadsAndExpiry(t *testing.T) {
 }
 
 func TestOneFullDiskGivesItsSeatsUpAndStopsNoEvent(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 10)
 	s.ackAll("k", 20, "a", 1)
 	var small *Node
@@ -89,6 +91,7 @@ func TestOneFullDiskGivesItsSeatsUpAndStopsNoEvent(t *testing.T) {
 }
 
 func TestNoCopyOverfillsADiskAndANewNodeBringsTheClusterBack(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		lose := seed%2 == 1
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -117,6 +120,7 @@ func TestNoCopyOverfillsADiskAndANewNodeBringsTheClusterBack(t *testing.T) {
 
 // Three nodes go on without any one, so they must also go on with one that has no room. Its seats have nowhere to move.
 func TestOneFullDiskAmongThreeStopsNoEventUntilAnotherIsLow(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 10)
 	others := uint64(40)
 	s.fillDisks(func(n *Node) uint64 { return map[bool]uint64{true: 1, false: others}[n == s.backup] })
@@ -133,6 +137,7 @@ func TestOneFullDiskAmongThreeStopsNoEventUntilAnotherIsLow(t *testing.T) {
 
 // The refused events have too many keys for a watermark to name, so it names their shards.
 func TestSendersThatRetryAtFullDisksDoNotStopExpiry(t *testing.T) {
+	t.Parallel()
 	timeouts := Timeouts
 	timeouts.Pending, timeouts.Retain, timeouts.RetainIdle = 3*time.Second, 20*time.Second, 20*time.Second
 	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: timeouts}))

@@ -47,6 +47,7 @@ func (s *stage) wantGone(key string) {
 }
 
 func TestWithdrawnRuleStopsInEveryVersionAndComesBackOnlyForNewKeys(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.putRules(lifeRules)
 	s.ack(s.home, ev("old", "t", "a", 1), ev("old", "s", "a", 2), ev("idle", "l", "a", 1))
@@ -66,6 +67,7 @@ func TestWithdrawnRuleStopsInEveryVersionAndComesBackOnlyForNewKeys(t *testing.T
 }
 
 func TestHomeDropsAWithdrawnVerdictThatWasOnItsWay(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.putRules(lifeRules)
 	s.ack(s.backup, ev("k", "t0", "a", 1))
@@ -93,6 +95,7 @@ func (s *stage) takeOverUnaware(rule string) (release func()) {
 }
 
 func TestLeaderWithAnOldViewCommitsNoWithdrawnVerdict(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.putRules(lifeRules)
 	s.ack(s.backup, ev("k", "t0", "a", 1))
@@ -105,6 +108,7 @@ func TestLeaderWithAnOldViewCommitsNoWithdrawnVerdict(t *testing.T) {
 }
 
 func TestLeaderWithAnOldViewFiresNoWithdrawnDeadline(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.putRules(strings.Replace(lifeRules, "8s", "1s", 1))
 	s.ack(s.backup, ev("k", "s", "a", 1))
@@ -116,6 +120,7 @@ func TestLeaderWithAnOldViewFiresNoWithdrawnDeadline(t *testing.T) {
 }
 
 func TestCensusOfVersionsSurvivesFailoverAndRestart(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 4, 4)
 	s.putRules(lifeRules)
 	for i := range 30 {
@@ -147,6 +152,7 @@ func TestCensusOfVersionsSurvivesFailoverAndRestart(t *testing.T) {
 }
 
 func TestEntityKeepsItsOwnRetention(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.putRules(lifeRules+"---\nentity: kept\nrules: []\n---\nentity: plain\nrules: []\n",
 		cluster.Retention{Entity: Entity, Retain: 4 * time.Second, RetainIdle: 20 * time.Second}, cluster.Retention{Entity: "kept", Retain: 3 * s.RetainIdle})
@@ -181,6 +187,7 @@ func TestEntityKeepsItsOwnRetention(t *testing.T) {
 
 // Users write the longest time that parses to mean for ever.
 func TestTheLongestRetentionLeavesATombstone(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.putRules(lifeRules, cluster.Retention{Entity: Entity, Retain: 4 * time.Second, RetainIdle: 2562047 * time.Hour})
 	s.ack(s.home, ev("k", "end", "a", 1))
@@ -192,6 +199,7 @@ func TestTheLongestRetentionLeavesATombstone(t *testing.T) {
 
 // A home gives birth itself to a key that only a drop filter knows, and to one that comes again after its expiry.
 func TestLeaderWithAnOldViewGivesNoBirthOfItsOwn(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.putRules(lifeRules)
 	s.ack(s.home, ev("expired", "t0", "a", 1))

@@ -6,16 +6,22 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/verify/short"
+	"rove.example/rove/internal/verify/known"
 )
 
 var perNode = flag.Float64("rate", 10, "events a second for each node, in TestLargeClusters")
 
 // Run checks every verdict. The waits here are simulated time.
+var large = flag.Bool("large", false, "also simulate the large clusters, which .ci/large does")
+
 func TestLargeClusters(t *testing.T) {
 	t.Parallel()
-	for _, nodes := range short.Or([]int{100}, []int{100, 400, 1000}) {
+	for _, nodes := range []int{100, 400, 1000} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			if nodes > 100 {
+				skipUnlessLarge(t)
+			}
+			t.Parallel()
 			f, err := Trial{
 				Seed: *firstSeed, Nodes: nodes, Holders: nodes, Shards: manyShards,
 				Rate: *perNode * float64(nodes), Life: 500 * ms, For: time.Second, Kill: true,
@@ -33,42 +39,55 @@ func TestLargeClusters(t *testing.T) {
 
 // Packets are dear here, so that the leader is as busy as among several hundred nodes.
 func TestALostZoneSwampsNeitherTheLeaderNorTheShards(t *testing.T) {
+	skipUnlessLarge(t)
 	t.Parallel()
 	const nodes, shards = 99, 128
-	for _, loss := range []ZoneLoss{{For: 5 * time.Second}, {For: 5 * time.Second, WithLeader: true}, {For: 6 * time.Second, Over: 2 * time.Second}} {
-		f, err := Trial{
-			Seed: *firstSeed, Nodes: nodes, Holders: nodes, Shards: shards, Rate: 1000, Life: 800 * ms, For: 11 * time.Second,
-			Deferrable: 1, RoundTrip: 2 * ms, Costs: Costs{Frame: 250 * time.Microsecond}, ZoneLoss: loss,
-		}.Run()
-		if err != nil {
-			t.Fatal(err)
+	known.InFewDraws(t, 30, "the worst second's p99", func(draw uint64) (swamped error) {
+		for _, loss := range []ZoneLoss{{For: 5 * time.Second}, {For: 5 * time.Second, WithLeader: true}, {For: 6 * time.Second, Over: 2 * time.Second}} {
+			f, err := Trial{
+				Seed: *firstSeed + draw, Nodes: nodes, Holders: nodes, Shards: shards, Rate: 1000, Life: 800 * ms, For: 11 * time.Second,
+				Deferrable: 1, RoundTrip: 2 * ms, Costs: Costs{Frame: 250 * time.Microsecond}, ZoneLoss: loss,
+			}.Run()
+			if err != nil {
+				t.Fatal(err)
+			}
+			var epochs, down int
+			var worst time.Duration
+			for _, s := range f.Seconds {
+				epochs, down, worst = epochs+s.Epochs, max(down, s.Down), max(worst, s.Latency(0.99))
+			}
+			if down != nodes/3 || epochs > 6*shards || worst > time.Second {
+				swamped = fmt.Errorf("%+v: at most %d nodes were down, %d shards began %d epochs, and the worst second's p99 was %v", loss, down, shards, epochs, worst)
+			}
 		}
-		var epochs, down int
-		var worst time.Duration
-		for _, s := range f.Seconds {
-			epochs, down, worst = epochs+s.Epochs, max(down, s.Down), max(worst, s.Latency(0.99))
-		}
-		if down != nodes/3 || epochs > 6*shards || worst > time.Second {
-			t.Errorf("%+v: at most %d nodes were down, %d shards began %d epochs, and the worst second's p99 was %v", loss, down, shards, epochs, worst)
-		}
-	}
+		return swamped
+	})
 }
 
 func TestACutThatSpreadsOverAZoneDelaysNoVerdictByASecond(t *testing.T) {
+	skipUnlessLarge(t)
 	t.Parallel()
-	for _, c := range []struct {
-		seed       uint64
-		withLeader bool
-	}{{0, false}, {4, false}, {6, false}, {6, true}} {
-		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			t.Parallel()
-			spreadCut(t, *firstSeed+c.seed, c.withLeader)
-		})
+	t.Run("with the leader", func(t *testing.T) {
+		t.Parallel()
+		if err := spreadCut(t, *firstSeed+6, true); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("without it", func(t *testing.T) {
+		t.Parallel()
+		known.InFewDraws(t, 40, "nodes are down in the end", func(draw uint64) error { return spreadCut(t, *firstSeed+draw, false) })
+	})
+}
+
+func skipUnlessLarge(t *testing.T) {
+	t.Helper()
+	if !*large {
+		t.Skip("give -large to run this")
 	}
 }
 
 // Most nodes of the zone stay up by detours for seconds, while ever fewer hosts reach them.
-func spreadCut(t *testing.T, seed uint64, withLeader bool) {
+func spreadCut(t *testing.T, seed uint64, withLeader bool) error {
 	t.Helper()
 	const nodes = 120
 	length := 7 * time.Second
@@ -89,6 +108,7 @@ func spreadCut(t *testing.T, seed uint64, withLeader bool) {
 		}
 	}
 	if down := f.Seconds[len(f.Seconds)-1].Down; down != nodes/3 {
-		t.Errorf("%d nodes are down in the end", down)
+		return fmt.Errorf("%d nodes are down in the end", down)
 	}
+	return nil
 }

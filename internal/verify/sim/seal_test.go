@@ -22,6 +22,7 @@ func restartEach(s *stage, nodes ...*Node) {
 
 // Both holders are gone, and members that are left restart with their own disks while the shard waits for its states.
 func TestRestartsDuringAStateRecoveryNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*stage){
 		"the witness":       func(s *stage) { restartEach(s, s.witness) },
 		"the witness twice": func(s *stage) { restartEach(s, s.witness, s.witness) },
@@ -48,6 +49,7 @@ func TestRestartsDuringAStateRecoveryNeedNoOperator(t *testing.T) {
 
 // The witness comes back without the last commit, which only it and the holders had.
 func TestOldDiskDuringAStateRecoveryIsNotTrusted(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("before", "a", "s", 1))
 	s.Run(2 * time.Second)
@@ -72,6 +74,7 @@ func TestOldDiskDuringAStateRecoveryIsNotTrusted(t *testing.T) {
 
 // The witness restarts before anybody has noticed the holders' loss. Its disk is whole, or lacks a published verdict, and nothing shows which.
 func TestThirdCrashBeforeAStateRecoveryWaitsForAHolder(t *testing.T) {
+	t.Parallel()
 	for _, whole := range []bool{true, false} {
 		t.Run(fmt.Sprint(whole), func(t *testing.T) {
 			t.Parallel()

@@ -60,6 +60,7 @@ func (s *stage) wantNoLoss(at *Node, events map[string]uint64) {
 
 // The backup goes for good. Later hops are on the home and one other machine, whatever becomes of the backup's seat.
 func TestHopsWithoutTheBackupOutliveTheHome(t *testing.T) {
+	t.Parallel()
 	whens := map[string]func(*stage){
 		"within its grace":     func(s *stage) { s.Run(1500 * ms) },
 		"during the copy":      (*stage).awaitSuccessor,
@@ -100,6 +101,7 @@ func TestHopsWithoutTheBackupOutliveTheHome(t *testing.T) {
 
 // The backup is being replaced, and comes back with its disk just before or after the home goes.
 func TestHolderThatReturnsDuringItsReplacementSavesTheShard(t *testing.T) {
+	t.Parallel()
 	causes := map[string]func(*stage){
 		"grace": func(s *stage) { s.backup.Kill() },
 		"huge key": func(s *stage) {

@@ -33,6 +33,7 @@ func (s *stage) latestDeadline(at *Node, do func()) (latest time.Duration) {
 
 // Only a node that falls silent may have events that no other knows of.
 func TestPlannedChangesOfNodesHardlyDelayDeadlines(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		change func(*stage, *Node)
 		most   time.Duration

@@ -11,6 +11,7 @@ import (
 
 // One of three nodes returns. Its answers are so slow that what it has missed reaches it no faster than the log grows.
 func TestLearnerThatGainsLittleWithholdsNoVerdictForLong(t *testing.T) {
+	t.Parallel()
 	slowness := map[string]Sickness{"far away": {Delay: 100 * ms}, "a slow disk": {SyncTime: 50 * ms}}
 	for name, sick := range slowness {
 		t.Run(name, func(t *testing.T) {

@@ -61,6 +61,7 @@ func (s *stage) heldBy(id cluster.NodeID) (homes, seats int) {
 }
 
 func TestWorkLeavesASlowMachineAndComesBack(t *testing.T) {
+	t.Parallel()
 	for _, ailment := range ailments {
 		t.Run(ailment.name, func(t *testing.T) {
 			t.Parallel()
@@ -95,6 +96,7 @@ func TestWorkLeavesASlowMachineAndComesBack(t *testing.T) {
 }
 
 func TestAClusterThatIsSlowAllOverNamesNobody(t *testing.T) {
+	t.Parallel()
 	for _, ailment := range ailments {
 		t.Run(ailment.name, func(t *testing.T) {
 			t.Parallel()
@@ -112,6 +114,7 @@ func TestAClusterThatIsSlowAllOverNamesNobody(t *testing.T) {
 }
 
 func TestOnlyTheWorstFewAreSlowAtOnce(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 12, 24)
 	s.trickle(s.Nodes[0], 3*ms)
 	s.Nodes[3].Sick.SyncTime, s.Nodes[7].Sick.SyncTime = 20*ms, 30*ms
@@ -158,6 +161,7 @@ func TestALostZoneHoldsNothingUpAndCopiesNothing(t *testing.T) {
 
 // TestRivals prints the figures of journal/how-many-acceptors.md.
 func TestRivals(t *testing.T) {
+	t.Parallel()
 	if *rivals == 0 {
 		t.Skip("it only measures: give -rivals")
 	}

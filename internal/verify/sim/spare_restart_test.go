@@ -19,6 +19,7 @@ func amidStateRecovery(t *testing.T) *stage {
 }
 
 func TestAnAnnouncedRestartWaitsForAStateRecovery(t *testing.T) {
+	t.Parallel()
 	s := amidStateRecovery(t)
 	spare := s.spares[0]
 	spare.Do(func(c *core.Core) { c.Control().Restart() })

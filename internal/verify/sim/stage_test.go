@@ -32,7 +32,13 @@ type stage struct {
 
 func newStage(t *testing.T, nodes, shards int) *stage {
 	t.Helper()
-	return stageOn(t, New(Options{Seed: 1, Nodes: nodes, Shards: shards, Timeouts: Timeouts}))
+	return drawnStage(t, 0, nodes, shards)
+}
+
+// drawnStage is newStage for a script that is run with several draws.
+func drawnStage(t *testing.T, draw uint64, nodes, shards int) *stage {
+	t.Helper()
+	return stageOn(t, New(Options{Seed: 1 + draw, Nodes: nodes, Shards: shards, Timeouts: Timeouts}))
 }
 
 // threeStoringOfFive has no spares, and a control group that outlives two machines.

@@ -13,6 +13,7 @@ import (
 
 // The sender gives one node up, and is acknowledged by another. The first one's request waits in a connection until the key has expired.
 func TestACommitThatOutwaitsItsKeyMarksNothing(t *testing.T) {
+	t.Parallel()
 	const key, retain = "the key", 10 * time.Second
 	end, trigger := ev(key, "end", "s", 1), ev(key, "c", "t", 1)
 	for name, c := range map[string]struct {
@@ -66,6 +67,7 @@ func TestALateEventMayWaitLongerThanAShortRetention(t *testing.T) {
 
 // Only the expiry of its own key could show that another node may have taken the event.
 func TestALateEventIsTakenWhateverItsShardHasDoneSince(t *testing.T) {
+	t.Parallel()
 	const key = "the key"
 	for name, meanwhile := range map[string]func(*stage){
 		"other keys expire": func(*stage) {},

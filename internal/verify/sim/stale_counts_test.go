@@ -9,6 +9,7 @@ import (
 )
 
 func TestADeposedHomeGivesNoCounts(t *testing.T) {
+	t.Parallel()
 	for name, ask := range map[string]func(*core.Core, func(request.Survey)){
 		"verdicts": func(c *core.Core, done func(request.Survey)) { c.Calls().Survey(request.Filter{}, 0, done) },
 		"monitors": func(c *core.Core, done func(request.Survey)) { c.Calls().Census(done) },

@@ -63,6 +63,7 @@ func TestAStarvedClusterMarksLostStatesInTime(t *testing.T) {
 
 // After each stall of over a second a node doubts its clock, just as it reads the frames that have waited longest.
 func TestNodesThatAlwaysStallForOverASecondStillGetOn(t *testing.T) {
+	t.Parallel()
 	for _, turn := range []time.Duration{80 * ms, 500 * ms} {
 		t.Run(turn.String(), func(t *testing.T) {
 			t.Parallel()

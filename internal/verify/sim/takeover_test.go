@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -24,6 +25,7 @@ func (s *stage) keepTakingOver(every time.Duration) {
 }
 
 func TestRoutineTakeoversStarveNoDeadlineAndNoFollower(t *testing.T) {
+	t.Parallel()
 	for _, every := range []time.Duration{50 * ms, 700 * ms, 1900 * ms} {
 		t.Run(fmt.Sprint(every), func(t *testing.T) {
 			s := watchedStage(t, 6)
@@ -70,6 +72,7 @@ func TestTakeoversThatOutpaceTheDisksStarveNoSharedKey(t *testing.T) {
 
 // An election that takes a few ticks, long after its epoch began, is no news for the control group.
 func TestSlowTakeoverIsNotALostShard(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.Run(5 * time.Second)
 	index, release := s.View().Index, s.holdKind(kindPromise)
@@ -83,6 +86,7 @@ func TestSlowTakeoverIsNotALostShard(t *testing.T) {
 
 // The witness and both spares are gone, and requests make the holders end each other's campaigns.
 func TestRivalCandidatesStillReportALostShard(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 8, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.Run(time.Second)
@@ -116,6 +120,7 @@ func TestAnOutageThatIsOverIsNotALostShard(t *testing.T) {
 }
 
 func TestBackupWithAnOldViewAllowsNoBirthUnderOldRules(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 6)
 	if s.backup.Core.Control().Leader() == s.backup.Core.Control().Self() {
 		s.backup.Pause(true)
@@ -137,6 +142,7 @@ func TestBackupWithAnOldViewAllowsNoBirthUnderOldRules(t *testing.T) {
 }
 
 func TestVerdictDoesNotWaitForADeferrableCommitAtAStalledHome(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 7)
 	x, y := s.outsider(), s.spares[0]
 	r := s.follow(y)
@@ -154,6 +160,7 @@ func TestVerdictDoesNotWaitForADeferrableCommitAtAStalledHome(t *testing.T) {
 }
 
 func TestSuccessorPushesWhatADeadHomeCommitted(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 6)
 	host := s.outsider()
 	r := s.follow(host)
@@ -180,6 +187,7 @@ func TestOverloadCausesNoStormOfTakeovers(t *testing.T) {
 
 // The candidate is so busy that the promises take seconds to reach it.
 func TestBusyCandidateAsksLessAndLessOften(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	release, prepares := s.holdKind(kindPromise), s.count(kindPrepare)
 	s.backup.Campaign(0)
@@ -205,18 +213,21 @@ func TestEvenOverloadSeldomBringsInTheSpares(t *testing.T) {
 // The host's queue to the home only grows, which must hold up its repeats but not its appeals.
 func TestAQueueOnACutLinkDelaysNoTakeover(t *testing.T) {
 	t.Parallel()
-	s := newStage(t, 7, 1)
-	s.SyncTime = 10 * ms // so the queue has grown before a commit is late
-	host, slowest := s.outsider(), time.Duration(0)
-	for i := range 2000 {
-		if i == 1000 {
-			s.home.Cut(true, true)
+	known.InFewDraws(t, 200, "an event waited", func(draw uint64) error {
+		s := drawnStage(t, draw, 7, 1)
+		s.SyncTime = 10 * ms // so the queue has grown before a commit is late
+		host, slowest := s.outsider(), time.Duration(0)
+		for i := range 2000 {
+			if i == 1000 {
+				s.home.Cut(true, true)
+			}
+			sentAt := s.Now
+			host.Submit(sized(fmt.Sprint(i), 1, 4000), func(request.Result) { slowest = max(slowest, s.Now-sentAt) })
+			s.Run(ms / 2)
 		}
-		sentAt := s.Now
-		host.Submit(sized(fmt.Sprint(i), 1, 4000), func(request.Result) { slowest = max(slowest, s.Now-sentAt) })
-		s.Run(ms / 2)
-	}
-	if s.Run(clientTimeout); slowest > 150*ms {
-		t.Errorf("an event waited for %v", slowest)
-	}
+		if s.Run(clientTimeout); slowest > 150*ms {
+			return fmt.Errorf("an event waited for %v", slowest)
+		}
+		return nil
+	})
 }

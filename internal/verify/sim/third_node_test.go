@@ -11,6 +11,7 @@ import (
 
 // One of three nodes has missed several seconds' worth of its link. The ledger checks that each verdict is on three disks.
 func TestThirdNodeCatchesUpWithoutStallingHops(t *testing.T) {
+	t.Parallel()
 	arrivals := map[string]func(s *stage, absent *Node){
 		"its disk":      func(_ *stage, absent *Node) { absent.Start() },
 		"an empty disk": func(_ *stage, absent *Node) { absent.Disk = Image{}; absent.Start() },

@@ -18,6 +18,7 @@ import (
 
 // X hands its uncommitted first version to Y, and Z's other first version wins. Y's commit must not erase that.
 func TestVersionNamesOneCommit(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 6, 1)
 	x, y, z := s.others[0], s.others[1], s.others[2]
 	commitsOf := func(n *Node) func() {
@@ -38,6 +39,7 @@ func TestVersionNamesOneCommit(t *testing.T) {
 }
 
 func TestLostStateRepeatsNoVerdict(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	events := []event.Event{ev("k", "a", "s", 1), ev("k", "c", "s", 2)}
 	s.ack(s.home, events...)
@@ -55,6 +57,7 @@ func TestLostStateRepeatsNoVerdict(t *testing.T) {
 }
 
 func TestLostShardWaitsForAnOperator(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 6, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	members := []*Node{s.home, s.backup, s.witness}
@@ -92,6 +95,7 @@ func TestLostShardWaitsForAnOperator(t *testing.T) {
 }
 
 func TestIncompleteMemberKnowsOfNoNewKey(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 8, 1)
 	s.ack(s.home, ev("k", "a", "s", 1), ev("k", "b", "s", 2))
 	release := s.holdKind(peerproto.KindChunk)
@@ -112,6 +116,7 @@ func TestIncompleteMemberKnowsOfNoNewKey(t *testing.T) {
 }
 
 func TestLateCopyUndoesNoCommit(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	release := s.holdKind(peerproto.KindChunk)
@@ -125,6 +130,7 @@ func TestLateCopyUndoesNoCommit(t *testing.T) {
 }
 
 func TestDropUsesUpItsSeq(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.ack(s.home, event.Event{Entity: Entity, Key: "k", ID: event.ID{Source: "s", Seq: 1}, Dropped: true}, ev("k", "c", "s", 2))
 	s.Run(s.Pending + time.Second)
@@ -149,6 +155,7 @@ func (s *stage) report(r dropfilter.Report) {
 }
 
 func TestDropFilterReachesEveryShardAndLaterBirths(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 8)
 	var keys, want []string
 	for i := range 40 {
@@ -167,6 +174,7 @@ func TestDropFilterReachesEveryShardAndLaterBirths(t *testing.T) {
 
 // In each case the leader's heartbeats alone would not show the fault, or the leader is the one that fails.
 func TestStalledMemberIsReplaced(t *testing.T) {
+	t.Parallel()
 	leader := func(s *stage) *Node { return s.Node(s.home.Core.Control().Leader()) }
 	for name, c := range map[string]struct {
 		nodes int
@@ -197,6 +205,7 @@ func TestStalledMemberIsReplaced(t *testing.T) {
 }
 
 func TestFoundingNeedsEverySeed(t *testing.T) {
+	t.Parallel()
 	w := New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: Timeouts})
 	w.Nodes[2].Kill()
 	if w.Run(time.Minute); w.View() != nil {
@@ -218,6 +227,7 @@ func TestFoundingNeedsEverySeed(t *testing.T) {
 }
 
 func TestFramesOfAnotherClusterChangeNothing(t *testing.T) {
+	t.Parallel()
 	ours, theirs := newStage(t, 3, 1), stageOn(t, New(Options{Seed: 2, Nodes: 3, Shards: 1, Timeouts: Timeouts}))
 	refused := 0
 	theirs.Net.Blocked = func(_, to *Node, frame []byte) bool {
@@ -239,6 +249,7 @@ func TestFramesOfAnotherClusterChangeNothing(t *testing.T) {
 }
 
 func TestNoBirthUnderOldRules(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 6, 1)
 	var behind *Node
 	for _, n := range s.others {
@@ -257,6 +268,7 @@ func TestNoBirthUnderOldRules(t *testing.T) {
 }
 
 func TestFailoverKeepsDeadlines(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.others[0], ev("k", "d", "s", 2))
 	s.Run(s.Pending / 2)
@@ -268,6 +280,7 @@ func TestFailoverKeepsDeadlines(t *testing.T) {
 }
 
 func TestWaitingEventsGoBeforeDeadlines(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.others[0], ev("k", "d", "s", 2))
 	s.Run(s.Pending - 100*ms)
@@ -278,6 +291,7 @@ func TestWaitingEventsGoBeforeDeadlines(t *testing.T) {
 }
 
 func TestLargeStateTravelsAsASuffix(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 6, 1)
 	const events = 600
 	sent := func() (n uint64) {
@@ -297,6 +311,7 @@ func TestLargeStateTravelsAsASuffix(t *testing.T) {
 }
 
 func TestOneKeyFromManyNodesStarvesNone(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 30, 4)
 	const rounds = 20
 	var slowest time.Duration

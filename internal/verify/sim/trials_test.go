@@ -11,6 +11,7 @@ import (
 const onTrial = "entity: " + Entity + "\nends: [end]\nrules: [{name: in-order, mode: shadow, when: c, %s}]\n"
 
 func TestOnlyAReaderOfTrialsIsOwedTheirVerdicts(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 3, 1)
 	s.putRules(fmt.Sprintf(onTrial, "require: a"))
 	all, live, later := s.NewReader(violations, false), s.NewReader(violations, false), s.NewReader(violations, false)
@@ -34,6 +35,7 @@ func TestOnlyAReaderOfTrialsIsOwedTheirVerdicts(t *testing.T) {
 }
 
 func TestATrialsOpenInstanceGetsNoEndedKeyAMark(t *testing.T) {
+	t.Parallel()
 	s := threeStoringOfFive(t)
 	s.putRules(fmt.Sprintf(onTrial, "expect: a, within: 1h"))
 	s.ack(s.home, ev("k", "c", "s", 1), ev("k", "end", "s", 2), ev("untried", "end", "s", 1))
@@ -56,6 +58,7 @@ func TestATrialsOpenInstanceGetsNoEndedKeyAMark(t *testing.T) {
 }
 
 func TestATrialThatHasGoneLiveGetsAnEndedKeyAMark(t *testing.T) {
+	t.Parallel()
 	s := threeStoringOfFive(t)
 	s.putRules(fmt.Sprintf(onTrial, "expect: a, within: 1h"))
 	s.ack(s.home, ev("k", "c", "s", 1), ev("k", "end", "s", 2))

@@ -62,6 +62,7 @@ func TestALateAnswerDoesNotPassAfterASlowStart(t *testing.T) {
 }
 
 func TestALateAnswerDoesNotPassAfterAStandstillThoughItOvertakesItsTrigger(t *testing.T) {
+	t.Parallel()
 	for name, hostOf := range map[string]func(*stage) *Node{"a host": (*stage).followingSpare, "the home": func(s *stage) *Node { return s.home }} {
 		t.Run(name, func(t *testing.T) {
 			withAndWithout(t, func(t *testing.T, overtakes bool) error {
@@ -83,6 +84,7 @@ func TestALateAnswerDoesNotPassAfterAStandstillThoughItOvertakesItsTrigger(t *te
 
 // The standstill is too short for a takeover. It ends at any point between two heartbeats.
 func TestACheckOfTheTimeCoversNoLaterStandstill(t *testing.T) {
+	t.Parallel()
 	const suspended, late = 350 * ms, 300 * ms
 	for phase := range time.Duration(5) {
 		t.Run(fmt.Sprint(phase*20*ms), func(t *testing.T) {
@@ -106,6 +108,7 @@ func TestACheckOfTheTimeCoversNoLaterStandstill(t *testing.T) {
 
 // The home's machine is suspended too briefly for a takeover, and with it another voter, which is then the first to tell it the time.
 func TestALateAnswerDoesNotPassAtAHomeThatStoodStillWithAnotherVoter(t *testing.T) {
+	t.Parallel()
 	const suspended, late = 350 * ms, 300 * ms
 	for _, overtakes := range []bool{false, true} {
 		for phase := range time.Duration(5) {

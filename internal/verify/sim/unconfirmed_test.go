@@ -56,6 +56,7 @@ func (s *stage) recoverAfterRefusing(rules string, wait time.Duration, survivors
 
 // A host keeps a copy of the event. A home could also have logged it.
 func TestARefusedEventWaitsForTheRulesAfterARecovery(t *testing.T) {
+	t.Parallel()
 	for name, first := range map[string]int{"the home survives": 0, "the home is lost": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,6 +88,7 @@ func TestAnEventThatAHomeLoggedAsItWasCutOffDoesNotPass(t *testing.T) {
 
 // The hosts still have a view from before the declaration, so only the home can stop them. Several make it fold their events itself.
 func TestHostsThatHaveNotHeardOfARestoreGetNothingJudged(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{1, 3} {
 		t.Run(fmt.Sprint(count, " hosts"), func(t *testing.T) {
 			t.Parallel()
@@ -139,6 +141,7 @@ func TestARestoreThatACursorShowsHasTheRulesConfirmedOnce(t *testing.T) {
 
 // The shard goes on from no tables, so the entry comes by a handover: from a machine that returns, or from a spare's log.
 func TestAnUndecidedPassIsNotHandedOver(t *testing.T) {
+	t.Parallel()
 	for name, spareSurvives := range map[string]bool{"the home returns": false, "a spare survives": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -174,6 +177,7 @@ func TestAnUndecidedPassIsNotHandedOver(t *testing.T) {
 
 // A home logs timely answers behind a cut, while the others publish their timeouts. Those are then lost, in any number.
 func TestRandomRecoveriesTurnNoTimeoutIntoAPass(t *testing.T) {
+	t.Parallel()
 	for seed := range max(1, *seeds/short.Or[uint64](60, 20)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 
 // A member may hold inherited entries as changes to a state that the leader's tables lack, so an early copy could destroy it.
 func TestALeaderCopiesNothingBeforeItsFirstCommit(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 5)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.Run(time.Second)
@@ -34,6 +35,7 @@ func TestALeaderCopiesNothingBeforeItsFirstCommit(t *testing.T) {
 
 // After a power cut one holder stays away and the other's disk is old. The shard then goes through several epochs.
 func TestAnAbsentMemberIsAwaitedOnlyOnce(t *testing.T) {
+	t.Parallel()
 	s := watchedStage(t, 5)
 	s.Run(time.Second)
 	old := s.backup.Snapshot()

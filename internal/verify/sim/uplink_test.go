@@ -39,6 +39,7 @@ func (s *stage) forbidQueuedRepeats() {
 
 // Each node gets a burst of large events, and then one for keys that another node had. Their senders try once and leave.
 func TestLargeEventsJamNoSlowLinks(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 
 // Once the cluster says that it is whole, the next disk may go, even in that very moment and in a power cut.
 func TestWholeClusterOutlivesAnotherVotersDisk(t *testing.T) {
+	t.Parallel()
 	losses := map[string]func(*stage, *Node){
 		"back empty": func(s *stage, n *Node) {
 			destroy(n)

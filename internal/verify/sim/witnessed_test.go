@@ -33,6 +33,7 @@ func (s *stage) goBack(host *Node, after time.Duration) {
 }
 
 func TestThreeOldSnapshotsAreNoticedByThoseWhoKeptRunning(t *testing.T) {
+	t.Parallel()
 	for name, goBack := range map[string]func(*stage){
 		"a spare was the host":        func(s *stage) { s.goBack(s.spares[0], 0) },
 		"the spares were told of it":  func(s *stage) { s.goBack(s.home, 1500*ms) },
@@ -54,6 +55,7 @@ func TestThreeOldSnapshotsAreNoticedByThoseWhoKeptRunning(t *testing.T) {
 
 // The election does not wait for such a host, so the shard either waits or is marked.
 func TestThreeOldSnapshotsAreNoticedByAHostWithNoSeat(t *testing.T) {
+	t.Parallel()
 	for _, late := range []bool{false, true} {
 		s := newStage(t, 7, 1)
 		host := s.outsider()
@@ -74,6 +76,7 @@ func TestThreeOldSnapshotsAreNoticedByAHostWithNoSeat(t *testing.T) {
 // The last commits are on both holders and the witness, and the power fails. In one run the holders' disks go back to just before them, and in the other
 // they were never sent. The four machines that return have the same disks in both, so they answer alike until the witness is back.
 func TestTwoOldDisksAreNoticedOnceTheAbsentMemberReturns(t *testing.T) {
+	t.Parallel()
 	for lost, want := range map[bool]request.Status{true: request.Inconclusive, false: request.Live} {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
 			t.Parallel()
