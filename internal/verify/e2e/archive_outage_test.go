@@ -348,6 +348,17 @@ rules:
 // The cluster then gets one trigger together with its unlinked event, and another long before its answer.
 func TestATryThatTheClusterNeverTookDecidesNoBacktest(t *testing.T) {
 	t.Parallel()
+	for range 10 {
+		var refused bool
+		if t.Run("", func(t *testing.T) { refused = backtestARefusedTry(t) }); refused || t.Failed() {
+			return
+		}
+	}
+	t.Fatal("every cluster has stored the post that it did not acknowledge")
+}
+
+// backtestARefusedTry gives up and returns false if the cluster stores the try after all, as it may.
+func backtestARefusedTry(t *testing.T) bool {
 	const wait = 3 * time.Second
 	u, dir := newUser(t), t.TempDir()
 	c := u.cluster(local.Options{Nodes: 3})
@@ -378,6 +389,12 @@ rules:
 	}
 	_ = c.Nodes[0].Stop(t.Context()) // it can hand nothing over
 	u.startAllAfter(c, 0)
+	for _, key := range []string{"o-1", "o-2"} {
+		_, err := apiclient.Retry(t.Context(), func() (schema.Monitor, error) { return c.Nodes[0].Client().Monitor(t.Context(), "order", key) })
+		if err == nil {
+			return false
+		}
+	}
 	var live map[string]string
 	judged := func(count int) func() bool {
 		return func() bool {
@@ -402,4 +419,5 @@ rules:
 		broken = fmt.Errorf("the backtest gives %s", tallyOf(again))
 	}
 	known.Bug(t, broken, "map[answered satisfied match:1 paid violated no_match:1]")
+	return true
 }
