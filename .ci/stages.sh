@@ -6,7 +6,7 @@ lint_version=v2.15.0
 lint=$tools/$lint_version/golangci-lint
 modules=$(git ls-files '*go.mod' | xargs -n1 dirname)
 packages=$(git ls-files '*package-lock.json' | xargs -n1 dirname)
-releases="fd5eef8 160ee38 bb9736ec 4e200e32 5a0151f3"
+releases="fd5eef8 160ee38 bb9736ec 4e200e32 5a0151f3 13add524"
 # The oldest release line that the Node.js client supports, and the newest, whose fetch speaks HTTP/2.
 node_versions="20 26"
 
@@ -46,6 +46,37 @@ install_tools() {
 	install_python "$old_python" python=3.11
 }
 
+# build_release COMMIT builds it as this repository's history has it.
+build_release() {
+	[ ! -x "$tools/rove-$1" ] || return 0
+	local source
+	source=$(mktemp -d)
+	git archive "$1" | tar -x -C "$source"
+	go build -C "$source" -o "$tools/rove-$1" ./cmd/rove
+	rm -r "$source"
+}
+
+collector=$tools/collector-v0.165.0
+
+build_collector() {
+	[ ! -x "$collector/build/otelcol" ] || return 0
+	GOBIN=$collector go install go.opentelemetry.io/collector/cmd/builder@v0.165.0
+	env -C "$collector" ./builder --config "$PWD/.ci/collector.yaml"
+}
+
+# What the stages on real nodes would compile beside each other's nodes.
+stage_builds() {
+	local builds=()
+	for release in $releases; do build_release "$release"; done &
+	builds+=($!)
+	build_collector &
+	builds+=($!)
+	for module in $modules; do go list -C "$module" -export -test ./...; done >/dev/null
+	go list -export -test -race "${racing[@]}" ./cmd/rove >/dev/null
+	for module in contrib/*/; do go list -C "$module" -export -test -race ./...; done >/dev/null
+	for build in "${builds[@]}"; do wait "$build"; done
+}
+
 stage_lint() {
 	"$old_python/bin/ruff" check
 	"$old_python/bin/ruff" format --check
@@ -55,18 +86,18 @@ stage_lint() {
 		(cd "$package" && npm run check)
 	done
 	for module in $modules; do
-		(cd "$module" && go vet ./... && "$lint" run --allow-parallel-runners ./...)
+		(cd "$module" && "$lint" run --allow-parallel-runners ./...)
 	done
 }
 
 stage_quick() { .ci/quick; }
 
-# The next stages together run `go test` on every package. The cache does not see changes to a binary that a test builds.
-all_tests=(-count=1 -timeout 2h)
+# The next stages together run `go test` on every package. The cache does not see changes to a binary that a test builds, and the linter vets.
+all_tests=(-count=1 -timeout 80m -vet=off)
 computing=(./internal/{base,engine,model,protocol,verify/logmodel,verify/votermodel}/...)
 
 # on_real_nodes runs such tests a few at a time.
-on_real_nodes() { ROVE_PYTHON=$old_python/bin/python go test "${all_tests[@]}" -p $(($(nproc) / 4 + 1)) -parallel $(($(nproc) / 3 + 2)) "$@"; }
+on_real_nodes() { ROVE_PYTHON=${newest_python:-$old_python}/bin/python go test "${all_tests[@]}" -p $(($(nproc) / 4 + 1)) -parallel $(($(nproc) / 3 + 2)) "$@"; }
 
 stage_computing() { go test "${all_tests[@]}" "${computing[@]}"; }
 stage_simulator() { go test "${all_tests[@]}" ./internal/verify/sim; }
@@ -81,47 +112,49 @@ stage_packages() {
 	on_real_nodes "${others[@]}"
 }
 
+# Those under contrib run with the race detector.
 stage_modules() {
 	for module in $modules; do
-		[ "$module" = . ] || (cd "$module" && on_real_nodes ./...)
+		[[ $module = . || $module = contrib/* ]] || (cd "$module" && on_real_nodes ./...)
 	done
 }
 
-# The simulator's short tests under a second random stream.
-stage_stream() {
-	go test -count=1 -timeout 1h -short ./internal/verify/sim -stream 1
+# The simulator's short scripts under a second random stream. To a random test, that would be only more seeds.
+stage_stream() { go test "${all_tests[@]}" -short ./internal/verify/sim -skip '^TestRandom' -stream 1; }
+
+# kit_of LANGUAGES runs the client kit's cases of some languages, and its random programs between those and Go.
+kit_of() {
+	KIT_LANGUAGES=$1 on_real_nodes ./clients/kit -skip TheirTrueOrder &&
+		KIT_LANGUAGES=Go,$1 on_real_nodes ./clients/kit -run TheirTrueOrder
 }
 
 stage_nodejs() {
 	for version in $node_versions; do
 		local node=$tools/node-$version
 		[ -x "$node/bin/node" ] || micromamba create -q -y -p "$node" -c conda-forge "nodejs=$version"
-		(export PATH=$node/bin:$PATH && cd clients/node && npm test && KIT_LANGUAGES=Go,Node.js go test -count=1 ../kit)
+		(export PATH=$node/bin:$PATH && npm test --prefix clients/node && kit_of Node.js)
 	done
 }
 
 # Other stages run the Python client on the oldest Python, against every other language. This is the newest.
 stage_python() {
-	install_python "$tools/python-3.14" python=3.14
-	export ROVE_PYTHON=$tools/python-3.14/bin/python
-	go test -count=1 -timeout 30m ./clients -run ThePythonClient
-	KIT_LANGUAGES=Go,Python,asyncio go test -count=1 -timeout 30m ./clients/kit
+	local newest_python=$tools/python-3.14
+	install_python "$newest_python" python=3.14
+	on_real_nodes ./clients -run ThePythonClient
+	kit_of Python,asyncio
 }
 
 stage_java() { clients/java/build.sh check; }
 
 # The tests of `rove connect` that need a real SDK, Collector or consumer, and the example in four languages.
 stage_connect() {
-	local python=$tools/connect-python collector=$tools/collector-v0.165.0
+	local python=$tools/connect-python
 	runs_client "$python" || micromamba create -q -y -p "$python" -c conda-forge python=3.12 \
 		cryptography opentelemetry-sdk opentelemetry-exporter-otlp-proto-http psycopg python-confluent-kafka
-	if [ ! -x "$collector/build/otelcol" ]; then
-		GOBIN=$collector go install go.opentelemetry.io/collector/cmd/builder@v0.165.0
-		env -C "$collector" ./builder --config "$PWD/.ci/collector.yaml"
-	fi
+	build_collector
 	export ROVE_CONNECT_PYTHON=$python/bin/python ROVE_COLLECTOR=$collector/build/otelcol
-	go test -count=1 ./internal/tools/connect -run Collector
-	go test -count=1 ./examples/checkout
+	go test "${all_tests[@]}" ./internal/tools/connect -run Collector
+	go test "${all_tests[@]}" ./examples/checkout
 }
 
 # The Helm chart on a real control plane. Its pods run as processes under chroot, which needs root.
@@ -129,34 +162,30 @@ stage_kubernetes() {
 	export ROVE_KUBERNETES=$tools/kubernetes/bin
 	[ -x "$ROVE_KUBERNETES/helm" ] ||
 		micromamba create -q -y -p "$tools/kubernetes" -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd
-	go test -count=1 -timeout 30m ./internal/verify/kubetest
+	go test "${all_tests[@]}" ./internal/verify/kubetest
 }
 
-# The race detector, on the packages that start goroutines. The protocol and the engine's other packages have none.
+# The packages that start goroutines. The protocol and the engine's other packages have none.
+racing=(./client ./internal/{server,sys,storage,tools}/... ./internal/engine/check ./internal/cli)
+
 stage_races() {
 	for module in contrib/*/; do
-		go test -C "$module" -race ./...
+		(cd "$module" && on_real_nodes -race ./...)
 	done
-	go test -race -short -timeout 30m ./client ./internal/server/... ./internal/sys/... ./internal/storage/... \
-		./internal/engine/check ./internal/tools/... ./internal/cli
+	on_real_nodes -race -short "${racing[@]}"
 	# Package node has its goroutines only in a running cluster, where a node that meets a race exits and fails the test.
 	go build -race -o "$tools/rove-race" ./cmd/rove
-	ROVE_BINARY=$tools/rove-race GORACE=halt_on_error=1 go test -count=1 ./internal/verify/e2e -run 'SecretsChange|HearsNoPeer|Handover|Crowd|TokenTLS'
+	ROVE_BINARY=$tools/rove-race GORACE=halt_on_error=1 go test "${all_tests[@]}" ./internal/verify/e2e -run 'SecretsChange|HearsNoPeer|Handover|Crowd|TokenTLS'
 }
 
-# Upgrades under load, from each release as this repository's history has it.
+# Upgrades under load from each release, and from a cluster of the last one whose own upgrade was never finalized.
 stage_upgrades() {
 	local status=0
 	for release in $releases; do
-		local old=$tools/rove-$release source
-		if [ ! -x "$old" ]; then
-			source=$(mktemp -d)
-			git archive "$release" | tar -x -C "$source"
-			go build -C "$source" -o "$old" ./cmd/rove
-			rm -r "$source"
-		fi
-		go test -count=1 ./internal/verify/e2e -run 'Upgrade|DoNotMix|Finaliz' -released-binary "$old" || status=1
+		build_release "$release"
+		on_real_nodes ./internal/verify/e2e -run 'Upgrade|DoNotMix|Finaliz' -released-binary "$tools/rove-$release" || status=1
 	done
+	on_real_nodes ./internal/verify/e2e -run 'Finaliz' -released-binary "$tools/rove-13add524" -founding-binary "$tools/rove-5a0151f3" || status=1
 	return $status
 }
 
@@ -164,5 +193,5 @@ stage_upgrades() {
 stage_installed() { for way in git package; do .ci/installed/run $way "$old_python/bin/python"; done; }
 
 # The checkers must find bugs that are planted: the models in their mutants, and the audit in real nodes.
-stage_mutants() { nice go test -count=1 -timeout 30m ./internal/verify/logmodel ./internal/verify/votermodel -run Mutants -mutate; }
-stage_audit() { go test -count=1 -timeout 30m ./internal/verify/sim -run AuditFinds -audit; }
+stage_mutants() { go test "${all_tests[@]}" ./internal/verify/logmodel ./internal/verify/votermodel -run Mutants -mutate; }
+stage_audit() { go test "${all_tests[@]}" -parallel 2 ./internal/verify/sim -run AuditFinds -audit; }
