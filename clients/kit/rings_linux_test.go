@@ -2,6 +2,7 @@ package kit
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -20,11 +21,11 @@ import (
 	"rove.example/rove/internal/verify/streamtest"
 )
 
-// inEachPump leaves out Go, whose own tests cover its rings, and the second agent of each language.
+// inEachPump leaves out Go, whose own tests cover its rings, and the agents that add nothing. gunicorn's worker would outlive a kill.
 func inEachPump(t *testing.T, test func(t *testing.T, command []string)) {
 	t.Parallel()
 	for _, l := range languages {
-		if l.name == "Node.js" || l.name == "Python" || l.name == "Java" {
+		if l.name == "Node.js" || l.name == "asyncio" || l.name == "Java" {
 			t.Run(l.name, func(t *testing.T) {
 				t.Parallel()
 				test(t, l.command(t))
@@ -104,11 +105,11 @@ func fill(t *testing.T, dir string, left int) (undo func()) {
 }
 
 // portDirectory is where a program with no ROVE_SPOOL looks for a node's directory.
-func portDirectory(t *testing.T, node *streamtest.Node) string {
+func portDirectory(t *testing.T, node string) string {
 	if _, err := os.Stat(ring.SystemDirectory); err == nil {
 		t.Skip("every ring lies in", ring.SystemDirectory)
 	}
-	address, err := url.Parse(node.URL)
+	address, err := url.Parse(node)
 	need(t, err)
 	dir := ring.PortDirectory(address.Port())
 	remove := func() {
@@ -180,7 +181,7 @@ func TestAProgramWithNoRoomForAFileDeliversTheRingsThatTakeIt(t *testing.T) {
 func TestARingFromItsNodesDowntimeGoesWithTheNextStart(t *testing.T) {
 	inEachPump(t, func(t *testing.T, command []string) {
 		node := streamtest.Start(t, 1)
-		dir, env := portDirectory(t, node), []string{"ROVE_URL=" + node.URL, "ROVE_SPOOL="}
+		dir, env := portDirectory(t, node.URL), []string{"ROVE_URL=" + node.URL, "ROVE_SPOOL="}
 		leaveRing(t, node, command, env...)
 		need(t, os.Mkdir(dir, 0o700))
 		node.Drain(t, dir)
@@ -189,19 +190,26 @@ func TestARingFromItsNodesDowntimeGoesWithTheNextStart(t *testing.T) {
 	})
 }
 
-func TestNoRingLiesInAStrangersDirectory(t *testing.T) {
+func TestAPortsDirectoryServesOnlyIfItsOwnerListensThere(t *testing.T) {
 	inEachPump(t, func(t *testing.T, command []string) {
-		node := streamtest.Start(t, 1)
-		dir := portDirectory(t, node)
-		need(t, os.Mkdir(dir, 0o777))
-		if err := os.Chown(dir, 61001, 61001); err != nil {
-			t.Skip("this user can give no directory away:", err)
-		}
-		a := startAgent(t, command, "ROVE_URL="+node.URL, "ROVE_SPOOL=")
-		emitOn(t, a, "private")
-		a.must(t, step{Do: "settle"})
-		if beside, _ := filepath.Glob(dir + ".*" + ring.RingSuffix); len(ringsIn(dir)) > 0 || len(beside) == 0 {
-			t.Errorf("the rings are %v in the directory, and %v beside it", ringsIn(dir), beside)
+		const listening, stranger = 61001, 61002
+		for _, owner := range []int{listening, stranger} {
+			address, listener := countingProxy(t, streamtest.Start(t, 1), new(atomic.Int64))
+			dir := portDirectory(t, address)
+			need(t, os.Mkdir(dir, 0o777))
+			socket, err := listener.SyscallConn()
+			need(t, err)
+			need(t, socket.Control(func(fd uintptr) { err = syscall.Fchown(int(fd), listening, listening) }))
+			if err := errors.Join(err, os.Chown(dir, owner, owner)); err != nil {
+				t.Skip("this user can give nothing away:", err)
+			}
+			a := startAgent(t, command, "ROVE_URL="+address, "ROVE_SPOOL=")
+			emitOn(t, a, "private")
+			a.must(t, step{Do: "settle"})
+			strays, _ := filepath.Glob(dir + ".*" + ring.RingSuffix) // the pattern is good
+			if inside := ringsIn(dir); len(inside)+len(strays) != 1 || (len(inside) == 1) != (owner == listening) {
+				t.Errorf("the rings are %v in the directory of user %d, and %v beside it", inside, owner, strays)
+			}
 		}
 	})
 }
@@ -216,8 +224,8 @@ func TestALockedRingIsNotAdopted(t *testing.T) {
 			file, err := os.OpenFile(path, os.O_RDWR, 0)
 			need(t, err)
 			t.Cleanup(func() { file.Close() })
-			const waitForOpenFileLock = 38 // a worker of the killed agent may still have it
-			need(t, syscall.FcntlFlock(file.Fd(), waitForOpenFileLock, &syscall.Flock_t{Type: syscall.F_WRLCK}))
+			const setOpenFileLock = 37
+			need(t, syscall.FcntlFlock(file.Fd(), setOpenFileLock, &syscall.Flock_t{Type: syscall.F_WRLCK}))
 		}
 		next := startAgent(t, command, env...)
 		emitOn(t, next, "next")
@@ -229,8 +237,8 @@ func TestALockedRingIsNotAdopted(t *testing.T) {
 }
 
 // countingProxy adds the bytes that go to a node to sent.
-func countingProxy(t *testing.T, node *streamtest.Node, sent *atomic.Int64) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func countingProxy(t *testing.T, node *streamtest.Node, sent *atomic.Int64) (address string, _ *net.TCPListener) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	need(t, err)
 	t.Cleanup(func() { listener.Close() })
 	serve := func(near net.Conn) {
@@ -250,7 +258,7 @@ func countingProxy(t *testing.T, node *streamtest.Node, sent *atomic.Int64) stri
 			go serve(near)
 		}
 	}()
-	return "http://" + listener.Addr().String()
+	return "http://" + listener.Addr().String(), listener
 }
 
 type counter struct{ bytes *atomic.Int64 }
@@ -264,7 +272,8 @@ func TestAnAdoptionSendsNoBlockThatIsFree(t *testing.T) {
 	inEachPump(t, func(t *testing.T, command []string) {
 		var sent atomic.Int64
 		node := streamtest.Start(t, 1)
-		env := []string{"ROVE_URL=" + countingProxy(t, node, &sent), "ROVE_SPOOL=" + streamtest.Spool(t)}
+		address, _ := countingProxy(t, node, &sent)
+		env := []string{"ROVE_URL=" + address, "ROVE_SPOOL=" + streamtest.Spool(t)}
 		node.SetDown(true)
 		a := startAgent(t, command, env...)
 		emitBulk(t, a, 10)

@@ -8,4 +8,4 @@
 
 **What was left out.** A proof that covers the file's inode would be of no use to a reader of the header. But a drainer of `13add524` would refuse it, so a rollback would strand each program with no URL. And no stranger can now read a header in a place that a library chose.
 
-The test is `TestNoRingLiesInAStrangersDirectory`.
+The test is `TestAPortsDirectoryServesOnlyIfItsOwnerListensThere`.

@@ -405,10 +405,10 @@ export class Client {
    * counts as dropped. It resolves only if no event was ever dropped.
    */
   async close(timeoutMs = 30_000): Promise<void> {
-    const ledger = this.#ledger;
+    const [ledger, wasClosed] = [this.#ledger, this.#ledger.closed];
     try {
       this.#notes.endAll();
-      if (!ledger.closed) await this.#deliver(timeoutMs, () => ledger.end());
+      if (!wasClosed) await this.#deliver(timeoutMs, () => ledger.end());
       const farewellMs = Math.min(timeoutMs, FAREWELL_MS);
       if (this.#pump.isConnected) await this.#deliver(farewellMs, () => ledger.ring.tail, true).catch(() => {});
       this.#pump.discardFile();
@@ -417,9 +417,10 @@ export class Client {
       this.#pump.stop();
       skipAtExit(this.#leaver);
     }
-    const { dropped, refused } = this.stats();
+    const { dropped, refused, buffered } = this.stats();
     if (dropped > 0)
       throw new RoveError("dropped", `${dropped} events were dropped, of which nodes refused ${refused}`);
+    if (wasClosed && buffered > 0) throw new Error(`rove: ${this.#unanswered()}`);
   }
 }
 

@@ -57,3 +57,12 @@ test("a ring goes on in memory once its tmpfs is nearly full", async (t) => {
   await rove.close();
   assert.equal(node.events.length, 501);
 });
+
+test("every close tells of events that stay in the ring", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = () => undefined;
+  spool(t);
+  const rove = connect(t, [node]);
+  rove.emit("parcel", "P1", "paid");
+  for (let i = 0; i < 2; i++) await assert.rejects(rove.close(1), /1 events/);
+});

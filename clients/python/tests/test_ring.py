@@ -162,3 +162,11 @@ def test_a_program_that_closes_all_descriptors_loses_no_event(any_ring, tmp_path
 def test_a_program_that_closes_all_descriptors_gets_a_new_ring(cluster, tmp_path, key):
     run(tmp_path, key, "pay(); client.flush(); os.closerange(3, 1024); time.sleep(1); release(); os._exit(0)")
     assert outcome(key) == "satisfied"
+
+
+def test_every_close_tells_of_events_that_stay_in_the_ring(spool, new_client, key):
+    client = new_client(nodes=["http://127.0.0.1:1"])
+    client.emit("parcel", key, "paid")
+    for _ in range(2):
+        with pytest.raises(TimeoutError, match="1 events"):
+            client.close(0)
