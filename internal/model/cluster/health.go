@@ -51,7 +51,7 @@ func (v *View) Serves(s *Shard) bool {
 		return false
 	}
 	home, present := s.Members[0], s.Present()
-	return home.Has == States && !home.Stale && len(present.Acceptors)-v.silent(present) >= MinQuorum
+	return home.Has == States && !home.Stale && len(present.Acceptors)-v.silent(present) >= MinQuorum && !v.lacksSecondZone(s)
 }
 
 // CanElect reports whether the home is working and knows the shard's keys, and enough acceptors are working to show it every commit.

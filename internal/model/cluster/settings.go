@@ -50,6 +50,8 @@ type Settings struct {
 	RulesDoubtedAt time.Duration `proto:"605"`
 	// PreparedBefore is the index of the last founding from a backup of a running cluster, or 0. Tables of earlier epochs are copies of that backup.
 	PreparedBefore uint64 `proto:"604"`
+	// LoneZone means that an operator has let the one zone whose holders work commit by itself. It ends when another's do. It is set from format 7 on.
+	LoneZone bool `proto:"750"`
 }
 
 // MaxTimeout stands for any longer timeout or retention, whose sum with a cluster time could overflow.

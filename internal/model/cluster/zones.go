@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 )
@@ -12,29 +13,99 @@ const minZones = 3
 // Zones numbers, from 1, the named zones of the nodes that may hold shards and that count.
 // Each other such node is a zone to itself, and has no entry. The result is nil if there are too few zones.
 func (v *View) Zones(counts func(*Node) bool) map[NodeID]int {
-	zones, numbers, unnamed := map[NodeID]int{}, map[string]int{}, 0
+	if !v.spansZones(counts) {
+		return nil
+	}
+	zones, numbers := map[NodeID]int{}, map[string]int{}
+	for i := range v.Nodes {
+		if n := &v.Nodes[i]; n.Holds && n.Zone != "" && counts(n) {
+			numbers[n.Zone] = cmp.Or(numbers[n.Zone], len(numbers)+1)
+			zones[n.ID] = numbers[n.Zone]
+		}
+	}
+	return zones
+}
+
+// spansZones reports whether there are enough for that. It looks no further than it must.
+func (v *View) spansZones(counts func(*Node) bool) bool {
+	named, unnamed := make([]string, 0, minZones), 0
 	for i := range v.Nodes {
 		switch n := &v.Nodes[i]; {
 		case !n.Holds || !counts(n):
 		case n.Zone == "":
 			unnamed++
-		default:
-			if numbers[n.Zone] == 0 {
-				numbers[n.Zone] = len(numbers) + 1
-			}
-			zones[n.ID] = numbers[n.Zone]
+		case !slices.Contains(named, n.Zone):
+			named = append(named, n.Zone)
+		}
+		if len(named) > 0 && len(named)+unnamed >= minZones {
+			return true
 		}
 	}
-	if len(numbers) == 0 || len(numbers)+unnamed < minZones {
-		return nil
-	}
-	return zones
+	return false
 }
 
 // HasZones reports whether the cluster is laid out to outlive a zone. Nodes that are down count, and those that have left or were removed don't.
 func (v *View) HasZones() bool {
-	return v.Zones(func(n *Node) bool { return n.Working() || n.State == Down && !n.Removed }) != nil &&
+	return v.spansZones(func(n *Node) bool { return n.Working() || n.State == Down && !n.Removed }) &&
 		slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Working() && n.Zone != "" })
+}
+
+// CommitZones has the zones of the nodes that name one, if each commit must reach two zones. Otherwise it is nil.
+// A zone that is leaving does not make up the three, or the last nodes of a cluster that is being stopped would wait for it.
+func (v *View) CommitZones() map[NodeID]string {
+	if v.Format < SeventhFormat || v.LoneZone || !v.spansZones(func(n *Node) bool { return n.State == Up || n.State == Down && !n.Removed }) {
+		return nil
+	}
+	zones := map[NodeID]string{}
+	for i := range v.Nodes {
+		if n := &v.Nodes[i]; n.Zone != "" {
+			zones[n.ID] = n.Zone
+		}
+	}
+	return zones
+}
+
+// AwaitsAZone reports whether nothing can be committed, since all holders that work are in one zone.
+func (v *View) AwaitsAZone() bool { return v.worksInOneZone() && v.CommitZones() != nil }
+
+// NoteLoneZone keeps LoneZone up to date in a draft. With acceptLoss, an operator has given the missing machines up.
+func (v *View) NoteLoneZone(acceptLoss bool) {
+	v.LoneZone = v.LoneZone && v.worksInOneZone() || acceptLoss && v.AwaitsAZone()
+}
+
+func (v *View) worksInOneZone() bool {
+	return inOneZone(func(yield func(*Node) bool) {
+		for i := range v.Nodes {
+			if n := &v.Nodes[i]; n.Holds && !yield(n) {
+				return
+			}
+		}
+	})
+}
+
+// lacksSecondZone reports whether a shard must commit in two zones, and its acceptors that work are in one.
+func (v *View) lacksSecondZone(s *Shard) bool {
+	return inOneZone(func(yield func(*Node) bool) {
+		for _, m := range s.Members {
+			if !m.Away && !yield(v.Node(m.Node)) {
+				return
+			}
+		}
+	}) && v.CommitZones() != nil
+}
+
+// inOneZone reports whether some of the nodes work, and all that do name the same zone.
+func inOneZone(nodes iter.Seq[*Node]) bool {
+	zone := ""
+	for n := range nodes {
+		if !n.Working() {
+			continue
+		}
+		if zone = cmp.Or(zone, n.Zone); n.Zone != zone || zone == "" {
+			return false
+		}
+	}
+	return zone != ""
 }
 
 // LacksZones reports whether so many zones are down, or store nothing, that shards can't be spread over the others.
@@ -45,7 +116,7 @@ func (v *View) LacksZones() bool {
 			named[n.Zone], holderNamesOne = true, holderNamesOne || n.Holds
 		}
 	}
-	return (v.HasZones() || holderNamesOne && len(named) >= minZones) && v.Zones((*Node).Working) == nil
+	return (v.HasZones() || holderNamesOne && len(named) >= minZones) && !v.spansZones((*Node).Working)
 }
 
 // ZoneIsDown reports whether a zone is named, and none of its holders works.

@@ -244,6 +244,7 @@ func (c *Control) successor(last *state.State, log consensus.Log, founders []ans
 	}
 	s.SetVoters(voters)
 	updateSettings(&last.View, &s.View)
+	s.NoteLoneZone(true)
 	switch {
 	case c.restoresBackup():
 		c.beginHistory(&s.View, cluster.History{At: now, Restored: true})

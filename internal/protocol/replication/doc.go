@@ -72,6 +72,8 @@
 //  19. A round means exactly its parts, in order, and each is answered only once the record that has it is synced.
 //     Otherwise one shard's entries would vouch for another's (needs_every_part, needs_ballot_of_part, needs_round_synced,
 //     needs_answer_to_wait, needs_record_order).
+//  20. No quorum is within one of the zones that SetZones names.
+//     Otherwise that zone's loss would take a verdict (TestOneZoneCommitsNothingByItself, TestZonesThatAreCutOffInTurnLoseNothing).
 //
 // The scripts are in testdata, and write 4.2b for the ballot of epoch 4, round 2 and the second member.
 package replication

@@ -198,13 +198,13 @@ func (g *Group) hasRoom(m *progress) bool {
 
 // lacksPromptQuorum reports whether commits must wait for a late member.
 func (l *leader) lacksPromptQuorum() bool {
-	prompt := 0
+	prompt, zones := 0, zoneSet(0)
 	for i := range l.members {
 		if m := &l.members[i]; !m.away && !m.peer.late() {
-			prompt++
+			prompt, zones = prompt+1, zones|m.zone
 		}
 	}
-	return prompt < l.quorum
+	return prompt < l.quorum || !zones.several()
 }
 
 func (ps *peers) block(m *progress, g *Group) {

@@ -152,6 +152,7 @@ func (s *Set) ViewChanged() {
 	view, self := s.env.View, s.env.Self()
 	s.logs.SetSelf(self)
 	s.logs.SetFormat(view.Format)
+	s.logs.SetZones(view.CommitZones())
 	s.disk.SetShards(len(view.Shards))
 	s.logs.RaiseWatermark(s.env.NewestRules())
 	s.logs.KeepPeers(func(id cluster.NodeID) bool { return view.Node(id) != nil })

@@ -176,6 +176,8 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(state.Unavailable > state.Lost, "%d of %d shards are not serving, and their keys wait.", state.Unavailable-state.Lost, state.Shards)
 	add(holders == 1 && state.Leader != "" && state.Unavailable > 0, "Only one running node holds shards, and a commit needs two. "+
 		"Bring another back, or start a new node without --no-shards.")
+	add(standing.View.AwaitsAZone(), "Only one zone has running nodes with shards, and a commit needs two. "+
+		"Bring another back, or run `rove recover` to go on in this one.")
 	full := standing.View.NodesWith(cluster.Full, cluster.Packed)
 	add(len(full) > 0, "Full disks: %s. %d of %d shards take no events. %s", someNames(full), state.Full, state.Shards, schema.RoomAdvice)
 	add(!state.Ready, "This node is not ready: %s.", standing.unfit())

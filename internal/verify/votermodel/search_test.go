@@ -36,6 +36,8 @@ var shapes = []shape{
 	{"one_of_three", 3, "=found,=run,=wait n=8,=run 1 2,=expect 1 3,=wait n=8,=run 1 3,=expect 2 3,nothing"},
 	{"replacement", 6, "=found 1 2 3 4 5,=join 6,=run,=wait n=5,nothing,=expect 3 4 5 6"},
 	{"replacement_restarts", 6, "=found 1 2 3 4 5,=join 6,=run,=backup,=wait n=5,=run 1 2 3 6 n=6,=write,=run 1 2 3,=restart-old 2,nothing"},
+	{"replacement_of_three", 4, "=found 1 2 3,=join 4,=run,=wait n=5,nothing,=expect 2 3 4"},
+	{"replacement_of_three_restarts", 4, "=found 1 2 3,=join 4,=run,=backup,=leave 3,nothing,=write,reboot"},
 	// Voters that have not heard of a change's commit elect one of them, and another of them then forgets its vote.
 	{"former_voters_of_a_replacement", 6, "=found 1 2 3 4 5,=join 6,=run,=backup,=wait n=5,nothing,=run 3 4 5,=restart-old 4,=write,=run 1 2 4 6"},
 	{"former_five", 5, "=found,=run,=backup,=leave 5,nothing,=run 3 4 5,=restart-empty 4,=write,=run 1 2 4"},
@@ -66,9 +68,9 @@ func TestSearch(t *testing.T) {
 type mutant struct{ name, shape, file, right, wrong string }
 
 var mutants = []mutant{
-	{"guests_vote_freely", "guests_join", "state/voters.go", "return n.Lasts() || len", "return true || len"},
+	{"guests_vote_freely", "guests_join", "state/voters.go", "\tif n.Lasts() {\n\t\treturn !s", "\tif true {\n\t\treturn !s"},
 	{"guest_stays_last", "guest_goes_first", "roster/roster.go", "remove != 0 && restartsAlone(next, voters) &&", "false &&"},
-	{"no_guest_votes", "fifth_is_a_guest", "state/voters.go", "return lasting == MaxVoters-1", "return false"},
+	{"no_guest_votes", "fifth_is_a_guest", "state/voters.go", "exists: len(zones) >= MaxVoters-1", "exists: false"},
 	{"three_shrink_at_once", "one_of_three", "roster/roster.go", "awaited || gone < Patience", "awaited || gone < Grace"},
 	{"five_shrink", "two_of_five", "roster/roster.go", "awaited || gone < ForgetAfter", "awaited || gone < Patience"},
 	{"three_never_shrink", "shrinking", "roster/roster.go", "case h.Ended || n.Restarting:", "case n.Restarting:"},
@@ -77,7 +79,7 @@ var mutants = []mutant{
 	{"later_voters_ignored", "later_voters", "roster/disks.go", "for _, s := range states {", "for _, s := range states[:1] {"},
 	{"former_majority_ignored", "former_five", "consensus/compare.go", "2*(silent+restarted) >= voters", "silent+restarted >= majority"},
 	{"new_voters_suffice", "former_voters_of_a_replacement", "roster/disks.go", "min(best, consensus.Likely)", "best"},
-	{"two_at_a_time", "replacement", "roster/roster.go", "voters[slices.Index(voters, unfit)].Goes = true", "voters = without(voters, remove)"},
+	{"two_at_a_time", "replacement", "roster/roster.go", "voters[slices.Index(voters, going)].Goes = true", "voters = without(voters, going.ID)"},
 	{"removed_before_its_successor", "replacement", "roster/roster.go", "l.Committed.Format >= cluster.SixthFormat", "false"},
 	{"old_voters_have_no_say", "replacement", "state/state.go", "is = is && counted > len(voters)/2", "return counted > len(voters)/2"},
 }

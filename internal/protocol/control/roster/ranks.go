@@ -82,7 +82,7 @@ func (l Leader) Yields(self, heir *cluster.Node) bool {
 		return going.Node == self.ID
 	}
 	if !s.MayVote(self, 0) && (len(s.Voters) < state.MaxVoters || !hasVoterDown(s)) { // a holder that is down for a moment changes nothing
-		return heir.Lasts()
+		return heir.Lasts() && s.MayVote(heir, 0)
 	}
 	return !self.Holds && heir.Holds && l.successor(s, self.ID) != nil
 }

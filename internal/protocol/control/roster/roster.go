@@ -4,7 +4,7 @@
 //
 //   - The voters that last can restart the group by themselves, so the loss of short-lived nodes stops nothing.
 //   - A voter that is away gives its vote to a successor. Without one, the group shrinks only once it is given up.
-//   - Such a voter may be well. So from format 6 on, whoever is a majority before its replacement and after it is one all the way.
+//   - A zone may go at any time. So from format 6 on, whoever is a majority before a replacement and after it is one all the way.
 package roster
 
 import (
@@ -84,13 +84,17 @@ func (l Leader) Update(next *state.State) (add, remove uint64) {
 	unfit, spare, allWell := l.review(next)
 	voters, wanted := slices.Clone(next.Voters), next.VotersWanted()
 	var candidate *cluster.Node
+	going := unfit
 	switch {
 	case unfit.ID != 0 || len(voters) < wanted:
 		candidate = l.candidate(next, unfit.Node)
 	case allWell && len(voters) == wanted: // a voter that is outranked goes once its successor has come
-		candidate = l.successor(next, spare.Node)
+		going, candidate = spare, l.successor(next, spare.Node)
 	}
-	// One that is leaving still votes, so its successor comes first. Four voters would not outlive two failures.
+	if candidate != nil && len(voters) == wanted && l.Committed.Format >= cluster.SixthFormat {
+		return l.beginReplacement(next, going, candidate)
+	}
+	// In format 5, one that is leaving still votes, so its successor comes first. Four voters would not outlive two failures.
 	succeeded := candidate != nil && (len(voters) < wanted || len(voters) == wanted && l.leavesInOrder(next, unfit))
 	switch {
 	case unfit.ID != 0 && candidate == nil && (l.awaitsAbsent(next) || len(voters) <= wanted && l.awaitsSuccessor(next, unfit)):
@@ -111,17 +115,28 @@ func (l Leader) Update(next *state.State) (add, remove uint64) {
 		remove = voters[slices.IndexFunc(voters, func(v state.Voter) bool { return !next.Node(v.Node).Lasts() })].ID
 	}
 	voters = without(voters, remove)
-	answering := slices.DeleteFunc(slices.Clone(voters), func(v state.Voter) bool { return v.ID != add && l.Quiet(v) >= Lately })
-	if len(answering) <= len(voters)/2 || remove == l.ID {
+	if !l.mostAnswer(voters, add) || remove == l.ID {
 		return 0, 0
-	}
-	if remove != 0 && remove == unfit.ID && candidate != nil && len(next.Voters) == wanted && l.Committed.Format >= cluster.SixthFormat {
-		add, voters = next.Index, next.Voters
-		voters[slices.Index(voters, unfit)].Goes = true
-		voters = append(voters, state.Voter{ID: add, Node: candidate.ID, Incarnation: candidate.Incarnation, Comes: true})
 	}
 	next.SetVoters(voters)
 	return add, remove
+}
+
+// mostAnswer reports whether most of some voters answer, or are the one that is being added.
+func (l Leader) mostAnswer(voters []state.Voter, add uint64) bool {
+	answering := slices.DeleteFunc(slices.Clone(voters), func(v state.Voter) bool { return v.ID != add && l.Quiet(v) >= Lately })
+	return len(answering) > len(voters)/2
+}
+
+// beginReplacement has a voter and its successor share one vote, so that no zone gets another meanwhile.
+func (l Leader) beginReplacement(next *state.State, going state.Voter, successor *cluster.Node) (add, remove uint64) {
+	voters := slices.Clone(next.Voters)
+	if !l.mostAnswer(voters, 0) {
+		return 0, 0
+	}
+	voters[slices.Index(voters, going)].Goes = true
+	next.SetVoters(append(voters, state.Voter{ID: next.Index, Node: successor.ID, Incarnation: successor.Incarnation, Comes: true}))
+	return next.Index, going.ID
 }
 
 // endReplacement removes the voter that goes, unless that has come to lead.

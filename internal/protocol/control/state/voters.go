@@ -20,40 +20,67 @@ func VotersFor(nodes int) int {
 // VotersWanted is the size that the group should have. A node that is down counts for as long as it has its vote,
 // since three voters of which one is down would not outlive another, and five would.
 func (s *State) VotersWanted() int {
-	nodes, guests := 0, 0
-	for i := range s.Nodes {
-		switch n := &s.Nodes[i]; {
-		case n.State != cluster.Up && (n.State != cluster.Down || !n.Voter):
-		case n.Lasts():
+	counts := func(n *cluster.Node) bool { return n.State == cluster.Up || n.State == cluster.Down && n.Voter }
+	nodes := 0
+	for i := 0; i < len(s.Nodes) && nodes < MaxVoters; i++ {
+		if n := &s.Nodes[i]; counts(n) && n.Lasts() && !s.isUnplaced(n) {
 			nodes++
-		default:
-			guests++
-		}
-		if nodes == MaxVoters {
-			break
 		}
 	}
-	if guests > 0 && s.hasRoomForAGuest() {
-		nodes++
+	if nodes == MaxVoters-1 {
+		room := s.roomForAGuest()
+		for i := range s.Nodes {
+			if n := &s.Nodes[i]; counts(n) && !n.Lasts() && room.fits(n) {
+				return MaxVoters
+			}
+		}
 	}
 	return VotersFor(nodes)
 }
 
+// hasZones is HasZones, as far as that bears on the voters. It takes no time in a cluster that names no zone.
+func (s *State) hasZones() bool {
+	return slices.ContainsFunc(s.Voters, func(v Voter) bool { return s.Node(v.Node).Zone != "" }) && s.HasZones()
+}
+
+// isUnplaced reports whether a node may fail with any zone, since it has no shards and names none.
+func (s *State) isUnplaced(n *cluster.Node) bool { return !n.Holds && n.Zone == "" && s.hasZones() }
+
 // A guest is a node that may vanish at any time. One can be the fifth voter, since the other four can restart without it.
-func (s *State) hasRoomForAGuest() bool {
-	lasting := 0
-	for i := 0; i < len(s.Nodes) && lasting < MaxVoters-1; i++ {
-		if n := &s.Nodes[i]; n.State == cluster.Up && n.Lasts() {
-			lasting++
+// Where there are zones, it must name one, and must not give that a majority.
+type guestRoom struct {
+	exists, zoned bool
+	full          []string // zones
+}
+
+func (s *State) roomForAGuest() guestRoom {
+	zones := make([]string, 0, MaxVoters)
+	for i := 0; i < len(s.Nodes) && len(zones) < MaxVoters; i++ {
+		if n := &s.Nodes[i]; n.State == cluster.Up && n.Lasts() && !s.isUnplaced(n) {
+			zones = append(zones, n.Zone)
 		}
 	}
-	return lasting == MaxVoters-1
+	room := guestRoom{exists: len(zones) >= MaxVoters-1}
+	room.zoned = room.exists && s.hasZones()
+	for i, zone := range zones {
+		if len(zones) < MaxVoters && slices.Contains(zones[:i], zone) { // among more, a guest gets a vote only by its rank
+			room.full = append(room.full, zone)
+		}
+	}
+	return room
+}
+
+func (r guestRoom) fits(guest *cluster.Node) bool {
+	return r.exists && (!r.zoned || guest.Zone != "" && !slices.Contains(r.full, guest.Zone))
 }
 
 // MayVote reports whether a node may have a vote. The vote of node `without` is not counted.
 func (s *State) MayVote(n *cluster.Node, without cluster.NodeID) bool {
+	if n.Lasts() {
+		return !s.isUnplaced(n)
+	}
 	isOtherGuest := func(v Voter) bool { return v.Node != n.ID && v.Node != without && !s.Node(v.Node).Lasts() }
-	return n.Lasts() || len(s.Voters) >= MinVoters && !slices.ContainsFunc(s.Voters, isOtherGuest) && s.hasRoomForAGuest()
+	return len(s.Voters) >= MinVoters && !slices.ContainsFunc(s.Voters, isOtherGuest) && s.roomForAGuest().fits(n)
 }
 
 // OutlivesAFailure reports whether the voters that work are a majority without any one of them, and without any zone of a cluster that has zones.
@@ -94,7 +121,7 @@ func (s *State) CountCrowdedZone() {
 func (s *State) hangsOnAZone(counts func(Voter, *cluster.Node) bool) bool {
 	return slices.ContainsFunc(s.Voters, func(lost Voter) bool {
 		zone := s.Node(lost.Node).Zone
-		return zone != "" && s.countVoters(func(v Voter, n *cluster.Node) bool { return n.Zone != zone && counts(v, n) }) <= len(s.Voters)/2
+		return zone != "" && s.countVoters(func(v Voter, n *cluster.Node) bool { return n.Zone != zone && !s.isUnplaced(n) && counts(v, n) }) <= len(s.Voters)/2
 	})
 }
 
@@ -110,7 +137,7 @@ func (s *State) canSpreadVoters() bool {
 			taken[n.Zone]++
 		}
 	}
-	if s.hasRoomForAGuest() && slices.ContainsFunc(s.Nodes, func(n cluster.Node) bool { return !n.Lasts() && fits(n) }) {
+	if room := s.roomForAGuest(); slices.ContainsFunc(s.Nodes, func(n cluster.Node) bool { return !n.Lasts() && room.fits(&n) && fits(n) }) {
 		places++
 	}
 	return places >= s.VotersWanted()
