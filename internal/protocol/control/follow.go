@@ -71,6 +71,9 @@ func (c *Control) onStatus(m *message, s status) error {
 	case s.Node.State != cluster.Up:
 		return codec.ErrMalformed
 	case c.leader != nil:
+		if m.Cluster == 0 && m.Seeds != 0 && m.Seeds != c.state.Seeds { // it may know this node by another address, and then heeds no ping
+			c.refer(m.From)
+		}
 		c.leader.gaugeClock(m, s)
 		c.leader.onStatus(s, m.Time)
 	case c.cluster != 0 && s.Term == 0:
@@ -83,12 +86,14 @@ func (c *Control) onStatus(m *message, s status) error {
 	return nil
 }
 
-func (c *Control) refer(addrs ...string) {
+func (c *Control) refer(addrs ...string) { c.sendMessage(c.referral(), addrs) }
+
+func (c *Control) referral() message {
 	leader := ""
 	if c.led() {
 		leader = c.follower.leaderAddr
 	}
-	c.send(kindRefer, referral{leader}, addrs...)
+	return c.newMessage(kindRefer, referral{leader})
 }
 
 func (c *Control) onRefer(_ *message, r referral) error {

@@ -47,7 +47,7 @@ func (c *Control) tickFounding() {
 	if c.state.Index > 0 && c.led() && c.founding.reminder.due(c.now, c.remindEvery()) {
 		c.remindSeeds()
 	}
-	if c.cluster != 0 || !c.founder() || c.now-c.started < listenFirst || !c.founding.timer.due(c.now, retry) || c.refusedPeer() != "" {
+	if c.cluster != 0 || !c.founder() || c.now-c.started < listenFirst || !c.founding.timer.due(c.now, retry) || c.refusedPeer() != "" || c.stranger.isFresh(c.now) {
 		return
 	}
 	c.send(kindBlank, blankFounder{c.node(), c.seedList()}, c.cfg.Seeds...)
@@ -58,9 +58,13 @@ func (c *Control) tickFounding() {
 
 // remindSeeds keeps founders that came back empty from founding a second cluster. Every node does it, since any link may be the only one.
 func (c *Control) remindSeeds() {
-	c.refer(slices.DeleteFunc(slices.Clone(c.cfg.Seeds), func(addr string) bool {
-		return slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.Working() })
-	})...)
+	for _, addr := range c.cfg.Seeds {
+		if !slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.Working() }) {
+			m := c.referral()
+			m.ToFormer = !c.countsOn(addr)
+			c.sendMessage(m, []string{addr})
+		}
+	}
 }
 
 func (c *Control) remindEvery() time.Duration {
@@ -121,6 +125,8 @@ func (c *Control) whyNoCluster() string {
 		return "fetching the cluster's state"
 	case !c.founder():
 		return fmt.Sprintf("waiting for a cluster at the seeds %s (this node's address, %s, is not one of them)", c.seedList(), c.cfg.Addr)
+	case c.stranger.isFresh(c.now):
+		return c.stranger.why
 	case c.now-c.started < listenFirst:
 		return "listening for a living cluster before founding one"
 	case c.refusedPeer() != "":
@@ -169,11 +175,17 @@ func (c *Control) join(id uint64, clock time.Duration) {
 	c.clock.term, c.clock.disputedIn, c.clock.slowedFrom, c.clock.saved, c.disk.clockTerm = 0, 0, 0, SavedClock{}, 0
 }
 
-// findCluster has a node join the first cluster that it hears of. It leaves one that never committed anything, as when a founder crashed half-way and founded again.
+// findCluster has a node join the first cluster that it hears of at its seeds. It leaves one that never committed anything, as when a founder crashed half-way and founded again.
 func (c *Control) findCluster(m *message) {
 	unborn := c.state.Index <= roster.FoundingIndex && m.Index > roster.FoundingIndex && (m.Led || !c.founding.living)
-	if m.Cluster != c.cluster && m.Cluster != c.pledge.identity && (c.cluster == 0 && m.Index > 0 || unborn) {
+	switch {
+	case m.Cluster == c.cluster, m.Cluster == c.pledge.identity, !unborn && (c.cluster != 0 || m.Index == 0):
+	case c.mayBeClaimedBy(m):
 		c.join(m.Cluster, m.Time)
+		c.stranger = stranger{}
+	case c.cluster == 0 && c.founder() && !isMarked(m.Cluster):
+		c.noteStranger(fmt.Sprintf("not founding a cluster, since %s belongs to one with other seeds that knows this address. "+
+			"To join that, give this node its seeds. Otherwise stop it, or use another address", m.From))
 	}
 	if m.Cluster == c.cluster && m.Index > 0 {
 		c.founding.heard, c.founding.living = c.now, c.founding.living || m.Index > roster.FoundingIndex

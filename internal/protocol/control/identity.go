@@ -53,6 +53,17 @@ func (c *Control) isSeed(addr string) bool { return slices.Contains(c.cfg.Seeds,
 // isAtSeeds reports whether a message is from one of this node's seeds, or from a cluster that has the same.
 func (c *Control) isAtSeeds(m *message) bool { return c.isSeed(m.From) || m.Seeds == c.seedsDigest() }
 
+// mayBeClaimedBy reports whether a node with no data may take a message's cluster for its own. A trial of a backup calls the live nodes too.
+// A referral either answers this node's call to a seed, under whatever address, or comes from a cluster that has this node as a seed.
+func (c *Control) mayBeClaimedBy(m *message) bool {
+	return c.isAtSeeds(m) || m.Kind == kindRefer && !m.ToFormer
+}
+
+// countsOn reports whether a member has an address, and has neither left nor been removed. One that is only down counts.
+func (c *Control) countsOn(addr string) bool {
+	return slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.State != cluster.Left && !n.Removed })
+}
+
 // screen handles a message of another identity.
 func (c *Control) screen(m *message) error {
 	switch {
@@ -61,7 +72,7 @@ func (c *Control) screen(m *message) error {
 	case c.mayMoveTo(m):
 		c.moveTo(m)
 		return nil
-	case (m.Led || isMarked(m.Cluster) && c.isAtSeeds(m)) && m.Ruled && len(c.state.Rules) == 0 && c.state.Index > 0 && !c.marked() && !c.isKin(m):
+	case (m.Led && c.mayBeClaimedBy(m) || isMarked(m.Cluster) && c.isAtSeeds(m)) && m.Ruled && len(c.state.Rules) == 0 && c.state.Index > 0 && !c.marked() && !c.isKin(m):
 		c.fail(fmt.Errorf("%w, which %s belongs to", ErrSecondCluster, m.From))
 	case c.isKin(m) && m.Kind == kindFetch:
 		c.sendChanges([]state.Change{c.whole()}, m.From)
@@ -233,9 +244,9 @@ func (c *Control) serves() bool {
 }
 
 // noticeTwin looks whether two clusters with the same seeds both take events. Each may have some that the other's keys need.
-// Between kin it is enough that one runs at a seed of the other, which only one of the two can see.
+// Between kin it is enough that one runs at a seed that the other counts on, which only one of the two can see.
 func (c *Control) noticeTwin(m *message) {
-	sharesSeeds := m.Seeds != 0 && m.Seeds == c.state.Seeds || c.isKin(m) && (c.isSeed(m.From) || m.Kind == kindTwin)
+	sharesSeeds := m.Seeds != 0 && m.Seeds == c.state.Seeds || c.isKin(m) && (c.isSeed(m.From) && c.countsOn(m.From) || m.Kind == kindTwin)
 	if !sharesSeeds || !m.Led || !m.Ruled || m.Unconfirmed || !c.serves() {
 		return
 	}

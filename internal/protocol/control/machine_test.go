@@ -22,7 +22,9 @@ type machine struct {
 	w                *world
 	name, addr, zone string
 	holds, stays     bool
-	refuses          error // why every peer refuses it
+	refuses          error    // why every peer refuses it
+	seeds            []string // if they are not the world's
+	restored         bool     // its disk is marked as a backup
 	disk             []byte
 	// A disk is backed up and restored by its blob, so the world knows the texts that go with each. These will go with the next.
 	texts   map[string]string
@@ -60,6 +62,12 @@ func (m *machine) start() {
 	kill(m)
 	cfg := control.Config{Name: m.name, Addr: m.addr, Zone: m.zone, Seeds: w.seeds, Holds: m.holds, Stays: m.stays, Shards: w.shards, NotBefore: m.clock, Timeouts: m.timeouts,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2))}
+	if m.seeds != nil {
+		cfg.Seeds = m.seeds
+	}
+	if m.restored {
+		cfg.Restored = func() { m.restored = false }
+	}
 	if !w.reserves {
 		cfg.LeastHolders = math.MaxInt
 	}

@@ -91,6 +91,8 @@ type message struct {
 	Ancestor    uint64 `proto:"600"` // see cluster.Settings
 	Predecessor uint64 `proto:"601"`
 	Unconfirmed bool   `proto:"602"` // the cluster awaits the confirmation of its rules
+	// ToFormer means that the receiver is one of the sender's seeds, but no longer a member. Its machine may have another use now.
+	ToFormer bool `proto:"750"`
 }
 
 // line names a state's last restore. Only nodes of format 5 read it, and take nothing but a whole state from another.
@@ -133,10 +135,13 @@ func (c *Control) newMessage(k kind, body any) message {
 	m.Line, m.Led, m.Ruled, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.clock.term
 	m.Branch, m.SteadySince, m.Ancestor = c.state.Branch(), c.clock.steadySince, c.state.Ancestor
 	m.Unconfirmed, m.Saved = c.state.AwaitsConfirmation(), c.savedClock()
-	if k == kindRefer || k == kindForeign || k == kindTwin { // no others pass between twins
+	switch {
+	case k == kindRefer, k == kindForeign, k == kindTwin: // no others need pass between twins
 		m.Seeds, m.Predecessor = c.state.Seeds, c.state.Predecessor
+	case k == kindPing, k == kindCompare, k == kindStatus && !m.Led: // these may find a member with an empty disk
+		m.Seeds = c.state.Seeds
 	}
-	if c.marked() {
+	if c.marked() || c.cluster == 0 {
 		m.Seeds = c.seedsDigest()
 	}
 	if body != nil {
@@ -146,10 +151,13 @@ func (c *Control) newMessage(k kind, body any) message {
 }
 
 func (c *Control) send(k kind, body any, addrs ...string) {
+	c.sendMessage(c.newMessage(k, body), addrs)
+}
+
+func (c *Control) sendMessage(m message, addrs []string) {
 	if c.disk.synced < c.disk.silentUntil {
 		return
 	}
-	m := c.newMessage(k, body)
 	if addrs = c.bulk.admit(m.Body, addrs, c.now); len(addrs) == 0 {
 		return
 	}
@@ -157,7 +165,7 @@ func (c *Control) send(k kind, body any, addrs ...string) {
 	for _, addr := range addrs {
 		if addr != c.cfg.Addr && addr != "" {
 			c.env.Send(addr, msg)
-			if k != kindErrand {
+			if m.Kind != kindErrand {
 				c.sendByCourier(addr, msg)
 			}
 		}
