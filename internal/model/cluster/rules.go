@@ -101,6 +101,9 @@ func (v *View) appendRules(text []byte) {
 func (v *View) DoubtRules(tag uint64, now time.Duration) {
 	book, _ := v.RuleBook(uint64(len(v.Rules))) // they have been read before
 	v.Unconfirmed, v.RulesTag, v.RulesDoubtedAt = nil, tag, now
+	if v.Format >= SeventhFormat {
+		v.SetsAwaitedUntil = now + SetsAwaitedFor
+	}
 	for _, set := range book {
 		if len(set.Text) > 0 {
 			v.Unconfirmed = append(v.Unconfirmed, set.Name)
@@ -116,6 +119,26 @@ func (s *Settings) ConfirmRules(set string) {
 	s.Unconfirmed = slices.DeleteFunc(slices.Clone(s.Unconfirmed), func(name string) bool { return set == "" || name == set })
 	if len(s.Unconfirmed) == 0 {
 		s.Unconfirmed = nil
+	}
+	if set == "" {
+		s.SetsAwaitedUntil = 0
+	}
+}
+
+// SetsAwaitedFor is how long an operator has for the next put after a restore.
+const SetsAwaitedFor = 10 * time.Minute
+
+// AwaitsSets reports whether an entity that has no rules may have had some before a loss. Its events must then wait, and not be refused for good.
+func (s *Settings) AwaitsSets() bool { return s.SetsAwaitedUntil != 0 }
+
+// TimeSets keeps that wait going in a draft while the operator is busy with the rules, and ends it in time.
+func (s *Settings) TimeSets(busy bool, now time.Duration) {
+	switch {
+	case !s.AwaitsSets():
+	case busy:
+		s.SetsAwaitedUntil = now + SetsAwaitedFor
+	case now >= s.SetsAwaitedUntil && !s.AwaitsConfirmation():
+		s.SetsAwaitedUntil = 0
 	}
 }
 

@@ -48,6 +48,8 @@ type Settings struct {
 	RulesTag uint64 `proto:"603"`
 	// RulesDoubtedAt is the cluster time of that draw. Evidence of an earlier loss asks for no second confirmation.
 	RulesDoubtedAt time.Duration `proto:"605"`
+	// SetsAwaitedUntil is the cluster time until which rule sets that the loss has taken whole may yet be put, or 0. It is set from format 7 on.
+	SetsAwaitedUntil time.Duration `proto:"751"`
 	// PreparedBefore is the index of the last founding from a backup of a running cluster, or 0. Tables of earlier epochs are copies of that backup.
 	PreparedBefore uint64 `proto:"604"`
 	// LoneZone means that an operator has let the one zone whose holders work commit by itself. It ends when another's do. It is set from format 7 on.

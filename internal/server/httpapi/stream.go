@@ -113,6 +113,9 @@ func (n streamNode) ConfirmedRules(ctx context.Context) (*rules.Set, error) {
 	if err != nil {
 		return nil, err
 	}
+	if standing.awaitsSets() {
+		return nil, errSetsAwaited
+	}
 	return standing.Rules, nil
 }
 
