@@ -79,6 +79,9 @@ func (l *leader) updateNodes(next *state.State) {
 func (l *leader) setState(n *cluster.Node, s cluster.NodeState) {
 	l.log.Info("a node changes state", "member", n.Name, "state", stateNames[s])
 	if n.Stores() && (s == cluster.Down || n.State == cluster.Down) { // a process that comes round may well stall again
+		if l.now-l.lastDeath >= rebalanceHold {
+			l.heldSince = l.now
+		}
 		l.lastDeath = l.now
 	}
 	if s == cluster.Down {

@@ -51,13 +51,14 @@ const (
 	slowestKnock    = 2000 * ms // between a new node's requests to be admitted
 	compareGrace    = 1500 * ms // a restarted voter waits for the other voters' disks
 	rebalanceHold   = 10 * time.Second
-	leaveAlone      = 1000 * ms        // a leaving node that has nothing to hand over, or nobody to hand it to, waits for a leader
-	leavePatience   = 5 * time.Second  // a leaving node waits for those that could take its seats, and have just gone down
-	leaveLeaderless = 30 * time.Second // any other does, once it hears no node that stays
-	leaveTimeout    = 20 * time.Second // a leaving node's vote may stay with it after its last seat
-	restartTimeout  = time.Minute      // a node that wants to restart waits until the cluster can do without it
-	groupLost       = 5 * time.Second  // without a leader, before Why mentions recovery
-	lostAfterOutage = 2 * time.Second  // with a leader again, so that every candidate has asked its acceptors once more
+	longestHold     = 2 * rebalanceHold // of those in a row, or one node that keeps crashing would keep every new one empty
+	leaveAlone      = 1000 * ms         // a leaving node that has nothing to hand over, or nobody to hand it to, waits for a leader
+	leavePatience   = 5 * time.Second   // a leaving node waits for those that could take its seats, and have just gone down
+	leaveLeaderless = 30 * time.Second  // any other does, once it hears no node that stays
+	leaveTimeout    = 20 * time.Second  // a leaving node's vote may stay with it after its last seat
+	restartTimeout  = time.Minute       // a node that wants to restart waits until the cluster can do without it
+	groupLost       = 5 * time.Second   // without a leader, before Why mentions recovery
+	lostAfterOutage = 2 * time.Second   // with a leader again, so that every candidate has asked its acceptors once more
 	recoverListen   = 1500 * ms
 )
 

@@ -135,14 +135,14 @@ func (h *health) reaches(view *cluster.View, shard *cluster.Shard) bool {
 	return holders > 0 && acceptors >= shard.Present().Quorum && view.Serves(shard)
 }
 
-// samplePeers picks among the working nodes that hold shards. Its picks are spread evenly, since neighbours may share a rack.
+// samplePeers picks among the working nodes that store shards, which reserves do not. Its picks are spread evenly, since neighbours may share a rack.
 func samplePeers(view *cluster.View, self cluster.NodeID) (peers []cluster.NodeID, selfHolds bool) {
 	var all []cluster.NodeID
 	for i := range view.Nodes {
 		switch n := &view.Nodes[i]; {
 		case n.ID == self:
-			selfHolds = n.Holds
-		case n.Holds && n.Working():
+			selfHolds = n.Stores()
+		case n.Stores() && n.Working():
 			all = append(all, n.ID)
 		}
 	}

@@ -46,13 +46,16 @@ func (p *Planner) chooseHolders(v *cluster.View) {
 			able, free, zones[zone] = able+1, append(free, n), true
 		}
 	}
-	// An operator who has started nodes with no shards has made the choice already.
-	wanted := max(cmp.Or(p.LeastHolders, leastHolders), v.Holders, hosts+(able+nodesForAHolder-1)/nodesForAHolder)
+	least, share := max(cmp.Or(p.LeastHolders, leastHolders), v.Holders), (able+nodesForAHolder-1)/nodesForAHolder
 	for len(free) > 0 {
 		best := slices.MinFunc(free, func(a, b *cluster.Node) int {
 			return cmp.Or(cmp.Compare(inZone[p.zones[a.ID]], inZone[p.zones[b.ID]]), cmp.Compare(unfitness(a), unfitness(b)), cmp.Compare(a.ID, b.ID))
 		})
-		zone := p.zones[best.ID]
+		// An operator who has started nodes with no shards has made the choice already. Those come and go, so they call up no reserve once there may be data to copy.
+		zone, wanted := p.zones[best.ID], max(least, share+hosts)
+		if best.Reserve && len(v.Rules) > 0 {
+			wanted = max(least, share)
+		}
 		if holders >= wanted && inZone[zone] >= wanted/len(zones) {
 			break
 		}
