@@ -2,7 +2,6 @@ package control_test
 
 import (
 	"testing"
-	"time"
 
 	"rove.example/rove/internal/model/cluster"
 )

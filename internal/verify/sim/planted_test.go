@@ -280,8 +280,8 @@ var bugs = []bug{
 	},
 	{
 		name: "commit-on-two", file: "protocol/replication/leader.go",
-		old:   "synced, copies := 0, 0",
-		with:  "synced, copies := 0, 0; if PLANTED { synced++ }",
+		old:   "synced, copies, zones := 0, 0, zoneSet(0)",
+		with:  "synced, copies, zones := 0, 0, zoneSet(0); if PLANTED { synced++ }",
 		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForThreeDisks"},
 	},
 	{
