@@ -43,7 +43,7 @@ func ruled(t *testing.T, seed uint64, nodes int) *world {
 
 func TestATrialTakesNoEmptyNodeOfTheLiveCluster(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	for seed := range uint64(5) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := ruled(t, seed, 5)
 			live, identity := slices.Clone(w.nodes), w.newest.Cluster

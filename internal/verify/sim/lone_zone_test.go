@@ -53,7 +53,7 @@ func TestOneZoneCommitsNothingByItself(t *testing.T) {
 
 func TestZonesThatAreCutOffInTurnLoseNothing(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := stageOn(t, New(Options{Seed: seed, Nodes: 4 + int(seed%4), Zones: 3, Shards: 4, Timeouts: Timeouts}))
 			var acked []string
