@@ -14,4 +14,4 @@ The way out is `Settings.LoneZone`, which `rove recover` sets. To mark the missi
 
 ## What is left
 
-The group still grows from three voters to five, and shrinks back, through four. For that step, one of three zones has half of the votes. To avoid it takes a joint change of two voters at once.
+The group still grows from three voters to five, and shrinks back, through four. For that step, one of three zones has half of the votes. To avoid it takes a joint change of two voters at once, which nodes of the last release could not follow (`TestTheGroupOutlivesAZoneThatGoesWhileItGrowsToFive`).

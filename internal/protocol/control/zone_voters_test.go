@@ -1,11 +1,13 @@
 package control_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestANodeWithoutShardsNeverMakesTheGroupHangOnAZone(t *testing.T) {
@@ -53,4 +55,27 @@ func TestTheGroupOutlivesAZoneThatGoesWhileItsVoterLeaves(t *testing.T) {
 			return !slices.ContainsFunc(doomed, func(m *machine) bool { return w.newest.Node(ids[m]).Working() })
 		})
 	}
+}
+
+func TestTheGroupOutlivesAZoneThatGoesWhileItGrowsToFive(t *testing.T) {
+	t.Parallel()
+	w := zoned(t, 1, "abca")
+	fifth := w.add()
+	fifth.zone = "b"
+	fifth.start()
+	for began := w.now; w.voterCount() == 3; w.run(ms / 10) {
+		if w.now-began > 10*time.Second {
+			t.Fatal("the group does not grow")
+		}
+	}
+	zone := 'a'
+	if slices.Contains(w.voters(), fifth) {
+		zone = 'b'
+	}
+	kill(w.inZone(zone)...)
+	var broken error
+	if w.run(20 * time.Second); !slices.ContainsFunc(w.alive(), func(m *machine) bool { return m.Leader() != 0 }) {
+		broken = errors.New("the two other zones have no leader")
+	}
+	known.Bug(t, broken, "no leader")
 }

@@ -47,6 +47,8 @@ func TestOneZoneCommitsNothingByItself(t *testing.T) {
 			s.wantMonitor(s.Nodes[0], "k", request.Live, 2)
 			s.cutOffZones()
 			s.await(30*time.Second, "zones bind again", func() bool { return s.View().CommitZones() != nil })
+			s.Run(2 * time.Second)
+			s.ack(s.Nodes[0], ev("k", "a", "s", 3))
 		})
 	}
 }
