@@ -37,7 +37,7 @@ var shapes = []shape{
 	{"replacement", 6, "=found 1 2 3 4 5,=join 6,=run,=wait n=5,nothing,=expect 3 4 5 6"},
 	{"replacement_restarts", 6, "=found 1 2 3 4 5,=join 6,=run,=backup,=wait n=5,=run 1 2 3 6 n=6,=write,=run 1 2 3,=restart-old 2,nothing"},
 	{"replacement_of_three", 4, "=found 1 2 3,=join 4,=run,=wait n=5,nothing,=expect 2 3 4"},
-	{"replacement_of_three_restarts", 4, "=found 1 2 3,=join 4,=run,=backup,=leave 3,nothing,=write,reboot"},
+	{"replacement_of_three_restarts", 4, "=found 1 2 3,=join 4,=run,=backup,=leave 3,nothing,=write,=run 1 2 3,=restart-old 2,=run 2 3 4"},
 	// Voters that have not heard of a change's commit elect one of them, and another of them then forgets its vote.
 	{"former_voters_of_a_replacement", 6, "=found 1 2 3 4 5,=join 6,=run,=backup,=wait n=5,nothing,=run 3 4 5,=restart-old 4,=write,=run 1 2 4 6"},
 	{"former_five", 5, "=found,=run,=backup,=leave 5,nothing,=run 3 4 5,=restart-empty 4,=write,=run 1 2 4"},
