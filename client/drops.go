@@ -35,7 +35,7 @@ func (c *Client) drop(e *event.Event, why problem) {
 	if !c.closed.Load() && len(e.Entity)+len(e.Key)+len(e.Source) <= event.MaxBytes { // or else no monitor has such a name
 		var room [usualHeadBytes]byte
 		notice := clientproto.AppendHead(room[:0], &event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true})
-		if !c.ring.Append(c.noticeLimit(), clientproto.Events, notice, nil) && e.Entity != "" && e.Key != "" {
+		if !c.ring.AppendApart(uint64(c.options.DropBytes), clientproto.Events, notice) && e.Entity != "" && e.Key != "" {
 			c.filter(e.Entity, e.Key)
 		}
 	}
@@ -88,9 +88,9 @@ func (c *Client) reportDrops(last bool) bool {
 	d.taken, d.unreported = d.unreported, nil
 	d.mu.Unlock()
 	for _, frame := range c.unnamed.takeFrames() {
-		c.appendFrame(ring.NoLimit, frame)
+		c.appendReport(frame)
 	}
-	c.appendFrame(ring.NoLimit, clientproto.AppendDrops(nil, clientproto.DropCount{New: count - d.reported, Total: count, Process: c.process}))
+	c.appendReport(clientproto.AppendDrops(nil, clientproto.DropCount{New: count - d.reported, Total: count, Process: c.process}))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.reported, d.taken = count, nil
@@ -98,8 +98,16 @@ func (c *Client) reportDrops(last bool) bool {
 	return true
 }
 
-// appendFrame makes a record of a stream's frame.
-func (c *Client) appendFrame(limit uint64, frame []byte) {
-	c.ring.Append(limit, clientproto.Kind(frame[clientproto.HeaderBytes-1]), frame[clientproto.HeaderBytes:], nil)
+// appendReport makes a record of a stream's frame, which takes no room from events.
+func (c *Client) appendReport(frame []byte) {
+	c.ring.AppendApart(ring.NoLimit, clientproto.Kind(frame[clientproto.HeaderBytes-1]), frame[clientproto.HeaderBytes:])
+	c.drainer.Arm()
+}
+
+// appendNotes makes a record of a frame of notes. It goes with the notices only if the buffer is full.
+func (c *Client) appendNotes(frame []byte) {
+	if payload := frame[clientproto.HeaderBytes:]; !c.ring.Append(uint64(c.options.BufferBytes), clientproto.Notes, payload, nil) {
+		c.ring.AppendApart(uint64(c.options.DropBytes), clientproto.Notes, payload)
+	}
 	c.drainer.Arm()
 }

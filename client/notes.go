@@ -119,7 +119,7 @@ func (t *noteTable) probe() {
 
 func (t *noteTable) store(notes ...clientproto.Note) {
 	var room [usualHeadBytes]byte
-	t.client.appendFrame(t.client.noticeLimit(), clientproto.AppendNotes(room[:0], t.client.process, notes))
+	t.client.appendNotes(clientproto.AppendNotes(room[:0], t.client.process, notes))
 }
 
 // openCalls lists the calls that have not ended.

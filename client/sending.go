@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/url"
-	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/clientproto"
@@ -18,8 +17,12 @@ import (
 	"rove.example/rove/internal/spool/ring"
 )
 
-// reportRoom is what a ring's file has for reports, beyond the buffers.
-const reportRoom = 4 << 20
+const (
+	// reportRoom is what a ring's file has for reports, beyond the buffers.
+	reportRoom = 4 << 20
+	// adoptionMemory bounds the records of a dead neighbour that are on their way.
+	adoptionMemory = 4 << 20
+)
 
 // ownRing is the client as its drainer sees it. It implements drain.Ring.
 type ownRing struct {
@@ -40,10 +43,12 @@ func (c *Client) openRing(urls []*url.URL) (run func(context.Context)) {
 	if len(urls) > 0 {
 		id.Address = ring.AddressOf(urls[0])
 	}
-	prefix, placeErr := ring.Prefix(o.Spool, id.Address)
-	stem := ""
-	if prefix != "" {
-		stem = prefix + c.process
+	stem := func() (string, error) {
+		prefixes, err := ring.Prefixes(o.Spool, id.Address)
+		if len(prefixes) == 0 {
+			return "", err
+		}
+		return prefixes[0] + c.process, nil
 	}
 	var fileErr error
 	own := &ownRing{Client: c, cursor: ring.Cursor{Salt: id.Salt}, greetings: make(chan struct{}, 1)}
@@ -54,17 +59,17 @@ func (c *Client) openRing(urls []*url.URL) (run func(context.Context)) {
 	if len(urls) == 0 {
 		nodes = []drain.Node{{Name: "behind " + o.Spool, Dial: c.dialAgent}}
 	}
-	config := drain.Config{Identity: id, Nodes: nodes, Memory: int(^uint(0) >> 1), Linger: o.Linger}
-	if c.ring.InFile() && o.OnAck == nil {
+	config := drain.Config{Identity: id, Nodes: nodes, Linger: o.Linger}
+	if o.Spool != ring.Off && o.OnAck == nil {
 		config.Borrower = lender
 	}
 	c.drainer = drain.New(own, config)
 	return func(ctx context.Context) {
-		if err := errors.Join(placeErr, fileErr); err != nil && o.Spool != "" {
-			c.report(fmt.Errorf("the ring is in memory, so events can die with this process: %w", err))
+		if fileErr != nil && o.Spool != "" {
+			c.report(fmt.Errorf("the ring is in memory, so events can die with this process: %w", fileErr))
 		}
-		if c.ring.InFile() && len(urls) > 0 {
-			go agent.New(ctx, slog.Default()).Adopt(prefix, o.Token, agent.WithToken(o.Token, nodes), own.greetings)
+		if prefixes, _ := ring.Prefixes(o.Spool, id.Address); len(prefixes) > 0 && len(urls) > 0 { // the ring has had any error too
+			go agent.Within(ctx, slog.Default(), agent.Budget{Memory: adoptionMemory}).Adopt(prefixes, o.Token, agent.WithToken(o.Token, nodes), own.greetings)
 		}
 		c.drainer.Run(ctx)
 	}
@@ -85,17 +90,17 @@ func (c *Client) dialAgent(ctx context.Context) (*clientproto.Conn, error) {
 	}
 }
 
-// noticeLimit is how much of the ring may be in use with a new notice or note.
+// noticeLimit is how much of the ring events, notes and notices may have in all.
 func (c *Client) noticeLimit() uint64 {
 	return uint64(c.options.BufferBytes) + uint64(c.options.DropBytes)
 }
 
 // Look also does the chores that Emit leaves.
-func (r *ownRing) Look() (time.Duration, bool) {
+func (r *ownRing) Look() drain.Clock {
 	r.ring.Mend()
 	r.releaseHeld()
 	r.reportNoted()
-	return ring.Now(), true
+	return drain.Clock{Now: ring.Now(), Known: true}
 }
 
 // Next passes over a record that something has damaged in the file.

@@ -25,17 +25,17 @@ func TestRingVectors(t *testing.T) {
 	address, _ := url.Parse(node)
 	id := ring.Identity{Salt: 0xfeedc0de, Process: "bank.AAAAAAAA", Address: ring.AddressOf(address), Boot: "boot", Buffer: 32 << 20, Window: 16 << 10, GiveUp: time.Hour}
 	id.Proof = ring.Prove(token, id.Process)
-	prefix, err := ring.Prefix(streamtest.Spool(t), id.Address)
+	prefixes, err := ring.Prefixes(streamtest.Spool(t), id.Address)
 	if err != nil {
 		t.Fatal(err)
 	}
-	w, err := ring.NewWriter(id, prefix+id.Process, id.Buffer)
+	w, err := ring.NewWriter(id, prefixes[0]+id.Process, id.Buffer)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer w.Close(0)
 	read := func() []byte {
-		file, err := os.ReadFile(prefix + id.Process + ring.RingSuffix)
+		file, err := os.ReadFile(prefixes[0] + id.Process + ring.RingSuffix)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -59,7 +59,7 @@ func TestRingVectors(t *testing.T) {
 	slots := sha256.Sum256(file[ring.HeaderBytes:])
 	compareVectors(t, "testdata/ring.json", object{"ring": object{
 		"node": node, "token": token, "process": id.Process, "salt": id.Salt, "boot": id.Boot,
-		"name": filepath.Base(prefix + id.Process + ring.RingSuffix), "header": hex.EncodeToString(header),
+		"name": filepath.Base(prefixes[0] + id.Process + ring.RingSuffix), "header": hex.EncodeToString(header),
 		"first": first, "progress": hex.EncodeToString(told[:]), "second": second, "slotsSha256": hex.EncodeToString(slots[:]),
 		"entities": entities, "entityList": hex.EncodeToString(bytes.TrimRight(file[2048:ring.HeaderBytes], "\x00")),
 	}})

@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/spool/agent"
 	"rove.example/rove/internal/spool/drain"
 	"rove.example/rove/internal/spool/ring"
+	"rove.example/rove/internal/sys/fdlimit"
 )
 
 // AgentCmd is `rove agent`.
@@ -46,7 +47,8 @@ func (c *AgentCmd) Run(ctx context.Context, out *Output) error {
 	log, token := c.Logger(out), strings.TrimSpace(c.Token)
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	places, nodes, rings := []agent.Place{{Prefix: c.Spool + "/"}}, drain.NodesAt(urls, token, trust), agent.New(running, log)
+	rings := agent.Within(running, log, agent.Budget{Files: fdlimit.ForRings})
+	places, nodes := []agent.Place{{Prefix: c.Spool + "/", Provide: agent.Provide}}, drain.NodesAt(urls, token, trust)
 	wait, err := rings.Watch(places, agent.WithToken(token, nodes))
 	if err != nil {
 		return err

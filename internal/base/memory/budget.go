@@ -53,3 +53,6 @@ func (b Budget) Monitors() int { return b.share(8, 5) }
 
 // Events is for those that a node has admitted and not yet judged.
 func (b Budget) Events() int { return b.share(16, 10) }
+
+// Rings is for the events in flight that a node has read from rings and pumps.
+func (b Budget) Rings() int { return b.Bytes() / 8 }

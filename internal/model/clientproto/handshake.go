@@ -196,11 +196,12 @@ func AcceptLine(w http.ResponseWriter) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("take over the connection: %w", err)
 	}
+	asked := time.Now()
 	if _, err := io.WriteString(conn, switching+LineProtocol+"\r\n\r\n"); err != nil {
 		conn.Close()
 		return nil, err
 	}
-	return &Conn{Conn: conn, Reader: buffered.Reader}, nil
+	return &Conn{Conn: conn, Reader: buffered.Reader, Asked: asked}, nil
 }
 
 // StatusError is the HTTP answer of a node that did not open a stream.

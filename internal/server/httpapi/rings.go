@@ -57,7 +57,7 @@ func (s *Server) getLine(w http.ResponseWriter, r *http.Request) {
 				cancel(errWithdrawn)
 			}
 		}()
-		s.rings.ServeLine(ctx, conn.Conn, conn.Reader, s.itself(token))
+		s.rings.ServeLine(ctx, conn, s.itself(token))
 	}) {
 		conn.Close()
 	}

@@ -63,6 +63,8 @@ type Options struct {
 	Version string
 	// Lasting bounds the connections that may stay open. Any other gets one call that is no stream.
 	Lasting fdlimit.Ceiling
+	// RingBytes bounds the records that the node has read from rings and pumps, and that have no answer.
+	RingBytes int
 	// Retain is how long repeats are recognised. Senders are told, so that they give up sooner.
 	Retain time.Duration
 }
@@ -118,7 +120,7 @@ func New(b Backend, o Options) *Server {
 	s.options.Loader = cmp.Or(o.Loader, new(rules.Loader))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ingest = ingest.New(s.ctx, streamNode{b, s}, o.Poller, s.log)
-	s.rings = agent.New(s.ctx, s.log)
+	s.rings = agent.Within(s.ctx, s.log, agent.Budget{Memory: o.RingBytes, Files: fdlimit.ForRings})
 	s.metrics = newMetrics()
 	s.addRoutes()
 	b.Handle(statsTopic, s.answerStats)

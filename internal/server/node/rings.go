@@ -2,10 +2,7 @@ package node
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 
@@ -14,32 +11,25 @@ import (
 	"rove.example/rove/internal/spool/ring"
 )
 
-// drainRings has the node deliver the rings of its machine's programs. If it can't, their pumps do. tidy follows the node's end.
-func drainRings(cfg *Config, listen *net.TCPAddr, handler *httpapi.Server) (tidy func()) {
+// drainRings has the node deliver the rings of its machine's programs. If it can't, their pumps do.
+func drainRings(cfg *Config, listen *net.TCPAddr, handler *httpapi.Server) {
 	own := ring.PortDirectory(strconv.Itoa(listen.Port))
 	if cfg.Spool == ring.Off || own == "" {
-		return func() {}
+		return
 	}
+	agent.RemoveUnused()
 	isMeant := func(ctx context.Context, address string) bool { return reaches(ctx, address, listen) }
-	places := []agent.Place{{Prefix: own + ".", IsMeant: isMeant}}
-	add := func(p agent.Place, err error) {
-		if err == nil {
-			places = append(places, p)
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			cfg.Log.Error("the rings in a directory are not drained", "directory", p.Prefix, "error", err)
-		}
+	places := []agent.Place{
+		{Prefix: own + ".", IsMeant: isMeant},
+		{Prefix: own + "/", IsMeant: isMeant, Provide: agent.Occupy},
+		{Prefix: ring.SystemDirectory + "/", IsMeant: isMeant},
 	}
-	tidy, err := agent.Occupy(own)
-	add(agent.Place{Prefix: own + "/", IsMeant: isMeant}, err)
-	_, err = os.ReadDir(ring.SystemDirectory)
-	add(agent.Place{Prefix: ring.SystemDirectory + "/", IsMeant: isMeant}, err)
 	if cfg.Spool != "" {
-		add(agent.Place{Prefix: cfg.Spool + "/"}, agent.Provide(cfg.Spool))
+		places = append(places, agent.Place{Prefix: cfg.Spool + "/", Provide: agent.Provide})
 	}
 	if err := handler.Drain(places); err != nil {
 		cfg.Log.Error("no rings are drained", "error", err)
 	}
-	return tidy
 }
 
 // reaches reports whether a program on this machine that dials an address gets the listener.

@@ -202,10 +202,10 @@ func run(ctx context.Context, cfg Config) error {
 	handler := httpapi.New(n, httpapi.Options{
 		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: n.trace, Store: n.store, Usage: n.diskUsage, Disk: n.describeDisk,
 		Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
-		Lasting: descriptors.Lasting, Loader: &n.loader, Listen: cfg.HTTP,
+		Lasting: descriptors.Lasting, RingBytes: cfg.Memory.Rings(), Loader: &n.loader, Listen: cfg.HTTP,
 	})
 	n.tickCallers = handler.Tick
-	defer drainRings(&cfg, listener.Addr().(*net.TCPAddr), handler)()
+	drainRings(&cfg, listener.Addr().(*net.TCPAddr), handler)
 	server := &http.Server{
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes, ConnState: meterHeaders(),
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),

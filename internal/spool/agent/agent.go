@@ -4,18 +4,15 @@
 package agent
 
 import (
-	"bufio"
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/spool/drain"
 	"rove.example/rove/internal/spool/ring"
@@ -26,8 +23,8 @@ const (
 	openingTime = 10 * time.Second
 	// lastBytesTime is how long a drainer goes on with what it has, after its dialled line has ended.
 	lastBytesTime = 5 * time.Second
-	// So many adopted files are held at once, of so many bytes each.
-	maxAdoptions, maxFileBytes = 4, 256 << 20
+	// These stand in for what a Budget leaves out.
+	defaultMemory, defaultFiles = 64 << 20, 1 << 16
 	// logEvery is the least time between two lines of the log for one ring.
 	logEvery = time.Minute
 )
@@ -38,7 +35,11 @@ var errStopping = errors.New("the node is stopping")
 type Agent struct {
 	ctx       context.Context
 	log       *slog.Logger
-	adoptions chan struct{}
+	pool      *drain.Pool
+	lines     atomic.Int64
+	waiting   atomic.Int64 // rings, for a turn
+	files     func() (limit, lasting, brief int)
+	largeFile chan struct{}
 	rounds    drain.Rounds
 	searches  searches
 
@@ -47,8 +48,22 @@ type Agent struct {
 }
 
 // New returns an agent with no rings.
-func New(ctx context.Context, log *slog.Logger) *Agent {
-	return &Agent{ctx: ctx, log: log, adoptions: make(chan struct{}, maxAdoptions), searches: searches{byName: map[string]*neighbourhood{}}, sessions: map[*session]bool{}}
+func New(ctx context.Context, log *slog.Logger) *Agent { return Within(ctx, log, Budget{}) }
+
+// Budget is what all of an agent's rings and lines may take together. Both parts are optional.
+type Budget struct {
+	// Memory is for the records that are read and have no answer.
+	Memory int
+	// Files returns the limit on open files, and the first descriptors that a ring may not keep, and may not have at all.
+	Files func() (limit, lasting, brief int)
+}
+
+// Within is New with a budget.
+func Within(ctx context.Context, log *slog.Logger, b Budget) *Agent {
+	if b.Files == nil {
+		b.Files = func() (_, _, _ int) { return defaultFiles, defaultFiles, defaultFiles }
+	}
+	return &Agent{ctx: ctx, log: log, pool: drain.NewPool(cmp.Or(b.Memory, defaultMemory)), files: b.Files, largeFile: make(chan struct{}, 1), searches: searches{byName: map[string]*neighbourhood{}}, sessions: map[*session]bool{}}
 }
 
 // SetBeat is that of drain.Rounds.
@@ -69,8 +84,8 @@ func (a *Agent) reporter(process string) func(error) {
 }
 
 // ServeLine serves a line that a pump has dialled, until that ends. Its events go to the given nodes. Ending ctx ends the line.
-func (a *Agent) ServeLine(ctx context.Context, conn net.Conn, from *bufio.Reader, nodes []drain.Node) {
-	l := &line{conn: conn}
+func (a *Agent) ServeLine(ctx context.Context, conn *clientproto.Conn, nodes []drain.Node) {
+	l := &line{conn: conn.Conn}
 	defer context.AfterFunc(ctx, func() {
 		if cause := context.Cause(ctx); errors.Is(cause, context.Canceled) {
 			l.close(errStopping)
@@ -79,27 +94,29 @@ func (a *Agent) ServeLine(ctx context.Context, conn net.Conn, from *bufio.Reader
 		}
 	})()
 	_ = conn.SetReadDeadline(time.Now().Add(openingTime))
-	kind, payload, err := clientproto.ReadLineFrame(from, nil)
+	kind, payload, err := clientproto.ReadLineFrame(conn.Reader, nil)
 	switch {
 	case err != nil:
 	case kind == clientproto.Open:
 		_ = conn.SetReadDeadline(time.Time{})
-		err = a.servePump(ctx, l, from, payload, nodes)
+		err = a.servePump(ctx, l, conn, payload, nodes)
 	case kind == clientproto.Poll:
-		err = a.serveAdoption(ctx, l, from, payload, nodes)
+		err = a.serveAdoption(ctx, l, conn, payload, nodes)
 	default:
 		err = fmt.Errorf("a line may not begin with a frame of kind %d", kind)
 	}
 	l.close(err)
 }
 
-func (a *Agent) servePump(ctx context.Context, l *line, from *bufio.Reader, header []byte, nodes []drain.Node) error {
+func (a *Agent) servePump(ctx context.Context, l *line, conn *clientproto.Conn, header []byte, nodes []drain.Node) error {
 	h, err := ring.ParseHeader(header)
 	if err != nil {
 		return err
 	}
 	s := a.newSession(&h.Identity, nodes, a.reporter(h.Process))
 	s.line.Store(l)
+	s.clock.heard(ring.Now() - time.Since(conn.Asked))
+	defer a.countLine()()
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(s.start(ctx, &h))
@@ -110,7 +127,7 @@ func (a *Agent) servePump(ctx context.Context, l *line, from *bufio.Reader, head
 	if directory := header[ring.HeaderBytes:]; len(directory) > 0 {
 		s.searched, leave = a.searches.join(fmt.Sprintf("%q %q %.100q", h.Boot, h.Address, directory), l)
 	}
-	l.close(s.converse(from))
+	l.close(s.converse(l, conn.Reader))
 	s.line.Store(nil)
 	leave()
 	if current.deliverRest(ctx); !current.drainer.Finished() {
@@ -137,72 +154,25 @@ func (a *attempt) deliverRest(ctx context.Context) {
 	}
 }
 
-// serveAdoption delivers the file of a pump's dead neighbour, which has the pump's clock.
-func (a *Agent) serveAdoption(ctx context.Context, l *line, from *bufio.Reader, poll []byte, nodes []drain.Node) error {
-	s := a.newSession(new(ring.Identity), nodes, nil)
-	r := codec.NewReader(poll)
-	s.pumped.noteTime(r.Uint())
-	select {
-	case a.adoptions <- struct{}{}:
-		defer func() { <-a.adoptions }()
-	case <-ctx.Done():
-		return nil
-	}
-	file, err := readFile(l.conn, from)
-	if err != nil {
-		return err
-	}
-	if len(file) == 0 { // a drainer has delivered it, and could not remove it
-		l.send(clientproto.Delivered, nil)
-		return nil
-	}
-	s.file = bytes.NewReader(file)
-	h, err := ring.ParseHeader(file)
-	if err != nil {
-		return err
-	}
-	s.identity, s.report = h.Identity, a.reporter(h.Process)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	_ = l.conn.SetReadDeadline(time.Time{})
-	go func() {
-		_, _ = io.Copy(io.Discard, from)
-		time.AfterFunc(lastBytesTime, cancel)
-	}()
-	if s.dead.Store(true); a.deliverFile(ctx, s, h, func() {}) {
-		l.send(clientproto.Delivered, nil)
-	}
-	return nil
-}
-
-func readFile(conn net.Conn, from *bufio.Reader) (file []byte, _ error) {
-	for {
-		_ = conn.SetReadDeadline(time.Now().Add(openingTime))
-		kind, payload, err := clientproto.ReadLineFrame(from, nil)
-		switch {
-		case err != nil:
-			return nil, err
-		case kind != clientproto.FileBytes:
-		case len(payload) == 0:
-			return file, nil
-		case len(file)+len(payload) > maxFileBytes:
-			return nil, fmt.Errorf("a neighbour's ring may have %d MiB at most; rove agent takes any", maxFileBytes>>20)
-		default:
-			file = append(file, payload...)
-		}
-	}
-}
-
-func (a *Agent) deliverFile(ctx context.Context, s *session, h ring.Header, started func()) (delivered bool) {
+// enter counts a session of a file until leave.
+func (a *Agent) enter(s *session) (leave func()) {
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	a.sessions[s] = true
-	a.mu.Unlock()
-	delivered, lossy := s.drainFile(ctx, h, started)
-	a.mu.Lock()
-	delete(a.sessions, s)
-	a.mu.Unlock()
-	if delivered && lossy {
-		a.log.Warn("a process has died with events that its ring's file does not have", "process", h.Process)
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.sessions, s)
 	}
-	return delivered
+}
+
+// countLine counts a line that may bring a ring's bytes, until ended.
+func (a *Agent) countLine() (ended func()) {
+	a.lines.Add(1)
+	return func() { a.lines.Add(-1) }
+}
+
+// window is how far past its drainer a pump may send now.
+func (a *Agent) window() uint64 {
+	return uint64(min(max(a.pool.Size()/windowShare/int(max(a.lines.Load(), 1)), leastWindow), mostWindow))
 }

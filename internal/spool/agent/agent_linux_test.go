@@ -154,7 +154,7 @@ func pump(node *streamtest.Node, frames []byte, patience time.Duration, last cli
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
-		agent.New(ctx, slog.New(slog.DiscardHandler)).ServeLine(ctx, near, bufio.NewReader(near), node.Itself())
+		agent.New(ctx, slog.New(slog.DiscardHandler)).ServeLine(ctx, &clientproto.Conn{Conn: near, Reader: bufio.NewReader(near), Asked: time.Now()}, node.Itself())
 	}()
 	must(0, far.SetDeadline(time.Now().Add(patience)))
 	_, _ = far.Write(frames) // a bad frame ends the line
@@ -220,9 +220,7 @@ func TestANodeDoesNotTakeAnotherUsersDirectory(t *testing.T) {
 	if err := os.Chown(dir, other, other); err != nil {
 		t.Skip("only root can give a directory away: ", err)
 	}
-	leave, err := agent.Occupy(dir)
-	defer leave()
-	if err == nil || !strings.Contains(err.Error(), "another user's") {
+	if err := agent.Occupy(dir); err == nil || !strings.Contains(err.Error(), "another user's") {
 		t.Errorf("the error is %v", err)
 	}
 }

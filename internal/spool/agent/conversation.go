@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/clientproto"
@@ -29,7 +30,7 @@ type conversation struct {
 	// A question has a number of the session's on the line, since several nodes may ask at once.
 	questions    map[uint64]question
 	nextQuestion uint64
-	asked        map[uint64]func(uint64) // rolls that went to the writer
+	asked        map[uint64]roll // rolls that went to the writer
 	nextRoll     uint64
 	tails        []func(uint64) // rolls that the drainer has yet to look at
 }
@@ -39,15 +40,20 @@ type question struct {
 	reply *func([]clientproto.Reply)
 }
 
+type roll struct {
+	sentAt time.Duration
+	found  func(tail uint64)
+}
+
 // converse takes a writer's frames until its line fails.
-func (s *session) converse(from *bufio.Reader) error {
+func (s *session) converse(l *line, from *bufio.Reader) error {
 	var buffer []byte
 	for {
 		kind, payload, err := clientproto.ReadLineFrame(from, buffer)
 		if err != nil {
 			return err
 		}
-		if err := s.take(kind, payload); err != nil {
+		if err := s.take(l, kind, payload); err != nil {
 			return fmt.Errorf("in a frame of kind %d: %w", kind, err)
 		}
 		if buffer = payload; cap(buffer) > progressBytes {
@@ -56,12 +62,12 @@ func (s *session) converse(from *bufio.Reader) error {
 	}
 }
 
-func (s *session) take(kind clientproto.Kind, payload []byte) error {
+func (s *session) take(l *line, kind clientproto.Kind, payload []byte) error {
 	r, a := codec.NewReader(payload), s.current.Load()
 	switch kind {
 	case clientproto.Poll:
 		if now, want := r.Uint(), r.Uint(); r.Err() == nil {
-			s.pumped.noteTime(now)
+			s.noteTime(l, now)
 			a.takePoll(want)
 		}
 	case clientproto.RingBytes:
@@ -69,21 +75,14 @@ func (s *session) take(kind clientproto.Kind, payload []byte) error {
 		if r.Err() != nil {
 			break
 		}
-		s.pumped.noteTime(now)
+		s.noteTime(l, now)
 		gap, err := s.pumped.add(at, r.Rest())
 		if a.drainer.Arm(); gap && s.file == nil {
 			return errGap
 		}
 		return err
 	case clientproto.RingTail:
-		number, tail := r.Uint(), r.Uint()
-		s.mu.Lock()
-		found := s.asked[number]
-		delete(s.asked, number)
-		s.mu.Unlock()
-		if found != nil && r.Err() == nil {
-			found(tail)
-		}
+		return s.takeTail(l, payload)
 	case clientproto.Look:
 		s.searched()
 	case clientproto.Writer:
@@ -91,6 +90,25 @@ func (s *session) take(kind clientproto.Kind, payload []byte) error {
 	case clientproto.Replies:
 		return s.takeReplies(payload)
 	}
+	return r.Err()
+}
+
+func (s *session) takeTail(l *line, payload []byte) error {
+	r := codec.NewReader(payload)
+	number, tail := r.Uint(), r.Uint()
+	s.mu.Lock()
+	asked, known := s.asked[number]
+	delete(s.asked, number)
+	s.mu.Unlock()
+	if !known || r.Err() != nil {
+		return r.Err()
+	}
+	if s.clock.heard(asked.sentAt); r.Len() > 0 { // a pump of format 6 has no stamp here
+		if now := r.Uint(); r.Err() == nil {
+			s.noteTime(l, now)
+		}
+	}
+	asked.found(tail)
 	return r.Err()
 }
 
@@ -110,8 +128,12 @@ func (a *attempt) takePoll(want uint64) {
 
 // tellProgress keeps silent while the node takes nothing, so that the writer looks elsewhere. The caller holds mu.
 func (s *session) tellProgress(p *ring.Progress) {
+	if s.adopter != nil && p.Free > s.told.Free {
+		s.told = *p
+		s.adopter.chat(clientproto.Progress, new(p.Encode())[:])
+	}
 	reached := s.want > 0 && p.Settled >= s.want
-	far := p.Free-s.told.Free >= s.step() || p.Read-s.told.Read >= roomAhead/8
+	far := p.Free-s.told.Free >= s.step() || s.pumped.presses(s.told.Room, s.agent.window())
 	if !reached && (!s.owed && !far || !s.current.Load().drainer.Well()) {
 		return
 	}
@@ -176,16 +198,18 @@ func (s *session) takeReplies(payload []byte) error {
 	return nil
 }
 
-func (s *session) askForTail(found func(uint64)) {
+func (s *session) askForTail(found func(uint64)) { s.callRoll(s.line.Load(), found) }
+
+func (s *session) callRoll(l *line, found func(uint64)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.asked == nil {
-		s.asked = map[uint64]func(uint64){}
+		s.asked = map[uint64]roll{}
 	}
 	s.nextRoll++
 	delete(s.asked, s.nextRoll-maxRolls)
-	s.asked[s.nextRoll] = found
-	s.line.Load().chat(clientproto.RingRoll, codec.Uint(nil, s.nextRoll))
+	s.asked[s.nextRoll] = roll{ring.Now(), found}
+	l.chat(clientproto.RingRoll, codec.Uint(nil, s.nextRoll))
 }
 
 // Greeted implements drain.Ring.

@@ -12,7 +12,7 @@ import (
 func (*Agent) Watch([]Place, Route) (wait func(), _ error) { return nil, ring.CheckDirectory("") }
 
 // Adopt finds nothing.
-func (*Agent) Adopt(string, string, Route, <-chan struct{}) {}
+func (*Agent) Adopt([]string, string, Route, <-chan struct{}) {}
 
 // AwaitDeadRings finds none.
 func AwaitDeadRings(context.Context, []Place, Route) error { return nil }
@@ -21,4 +21,7 @@ func AwaitDeadRings(context.Context, []Place, Route) error { return nil }
 func Provide(string) error { return ring.CheckDirectory("") }
 
 // Occupy fails as Watch does.
-func Occupy(string) (leave func(), _ error) { return func() {}, ring.CheckDirectory("") }
+func Occupy(string) error { return ring.CheckDirectory("") }
+
+// RemoveUnused finds nothing.
+func RemoveUnused() {}

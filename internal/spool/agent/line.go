@@ -3,6 +3,7 @@ package agent
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
@@ -19,7 +20,8 @@ const (
 // line is a connection to a ring's writer. Sending never waits. A nil line drops everything.
 type line struct {
 	conn    net.Conn
-	looking bool // it owes an answer to a look. The searches guard this.
+	looking bool        // it owes an answer to a look. The searches guard this.
+	deaf    atomic.Bool // nothing more is to be read
 
 	mu              sync.Mutex
 	unsent          []byte
@@ -64,13 +66,19 @@ func (l *line) write() {
 	}
 }
 
+// stopReading ends any read. One that sets a deadline of its own must look at deaf afterwards.
+func (l *line) stopReading() {
+	l.deaf.Store(true)
+	_ = l.conn.SetReadDeadline(time.Unix(1, 0))
+}
+
 // close ends the line after what is unsent, and the cause if there is one.
 func (l *line) close(cause error) {
 	if cause != nil {
 		l.send(clientproto.Goodbye, []byte(cause.Error()))
 	}
 	_ = l.conn.SetWriteDeadline(time.Now().Add(partingTime))
-	_ = l.conn.SetReadDeadline(time.Unix(1, 0))
+	l.stopReading()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.closed = true; !l.writing {

@@ -20,6 +20,8 @@ type Place struct {
 	Prefix string
 	// IsMeant, if set, says whether a ring's address is this agent's.
 	IsMeant func(ctx context.Context, address string) bool
+	// Provide, if set, makes the directory or says why it is not to be drained. It is called again and again.
+	Provide func(directory string) error
 }
 
 // Route returns where a ring's events are to go, or why its writer may not send any. It is asked again from time to time.
@@ -33,6 +35,10 @@ func WithToken(token string, nodes []drain.Node) Route {
 		}
 		return nodes, nil
 	}
+}
+
+func (p *Place) means(ctx context.Context, address string) bool {
+	return p.IsMeant == nil || p.IsMeant(ctx, address)
 }
 
 func (p *Place) directory() string { return filepath.Dir(p.Prefix + "x") }

@@ -25,7 +25,7 @@ func (a *Agent) Announce(ctx context.Context, name string, nodes []drain.Node, m
 	id := ring.Identity{Process: "?" + name[:min(len(name), clientproto.MaxSenderName-1)], Buffer: ring.MaxRecord, Window: 1}
 	p := &presence{agent: a, report: a.reporter(id.Process), heard: make(chan struct{}, 1)}
 	p.ring, _ = ring.NewWriter(id, "", 0) // one in memory never fails
-	drainer := drain.New(p, drain.Config{Identity: id, Nodes: nodes, Memory: memoryLimit})
+	drainer := drain.New(p, drain.Config{Identity: id, Nodes: nodes})
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go drainer.Run(running)
@@ -42,6 +42,9 @@ func (a *Agent) Announce(ctx context.Context, name string, nodes []drain.Node, m
 
 // Tail answers a roll only while every ring has a stream, since the cluster then waits for each.
 func (p *presence) Tail(found func(uint64)) {
+	if p.agent.waiting.Load() > 0 {
+		return
+	}
 	p.agent.mu.Lock()
 	defer p.agent.mu.Unlock()
 	for s := range p.agent.sessions {
@@ -61,7 +64,7 @@ func (p *presence) Progressed() {
 	}
 }
 
-func (p *presence) Look() (time.Duration, bool) { return 0, false }
+func (p *presence) Look() drain.Clock { return drain.Clock{} }
 
 func (p *presence) Next() (ring.Record, bool) { return p.cursor.Next(p.ring) }
 

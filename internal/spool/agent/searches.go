@@ -11,13 +11,15 @@ import (
 const (
 	// searchPatience is how long a pump may take to search before the next is asked.
 	searchPatience = time.Second
+	// searchEvery is how often a search is due though no line has changed, since a short program may die before it has opened one.
+	searchEvery = 2 * time.Second
 	// restForALine spaces searches by their size, so that they take the same share of a machine however many pumps it has.
 	restForALine = 10 * time.Millisecond
 )
 
 // searches has pumps look for the rings of dead neighbours, one at a time, since a search probes every writer.
 //
-// Each line that opens or ends is followed by a whole search of its neighbourhood, as long as any of the lines there answers.
+// Each line that opens or ends, and any moment, is followed by a whole search of its neighbourhood, as long as any of the lines there answers.
 type searches struct {
 	mu     sync.Mutex
 	byName map[string]*neighbourhood
@@ -29,7 +31,8 @@ type neighbourhood struct {
 	owed      bool    // a line has opened or ended since the last request
 	searching bool    // run does
 	asked     *line
-	answer    chan bool // whether that has searched, or else ended
+	timer     *time.Timer // for the search that no change calls for
+	answer    chan bool   // whether that has searched, or else ended
 }
 
 // join adds a line. It returns what to call when that has searched, and once or more when it has ended.
@@ -37,7 +40,12 @@ func (s *searches) join(name string, l *line) (searched, leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byName[name] == nil {
-		s.byName[name] = new(neighbourhood)
+		n := new(neighbourhood)
+		s.byName[name], n.timer = n, time.AfterFunc(searchEvery, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.owe(name, n)
+		})
 	}
 	n := s.byName[name]
 	n.lines = append(n.lines, l)
@@ -85,7 +93,11 @@ func (s *searches) ask(name string, n *neighbourhood) bool {
 			l.send(clientproto.Look, nil)
 		}
 	}
-	n.searching = n.asked != nil
+	if n.searching = n.asked != nil; n.searching || len(n.lines) == 0 {
+		n.timer.Stop()
+	} else {
+		n.timer.Reset(searchEvery)
+	}
 	return n.searching
 }
 

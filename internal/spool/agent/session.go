@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"io"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,6 @@ import (
 )
 
 const (
-	// memoryLimit bounds what the drainer of one ring holds, whatever its header says.
-	memoryLimit = 64 << 20
 	// A progress is stored, and sent unasked, once it has come so many bytes further. It is also stored within storeWithin.
 	progressBytes = 128 << 10
 	storeWithin   = 250 * time.Millisecond
@@ -26,15 +25,18 @@ const (
 // session delivers the ring of another process, from its file, from what its pump sends, or from both.
 type session struct {
 	nodes    []drain.Node
-	rounds   *drain.Rounds
+	agent    *Agent
 	identity ring.Identity
 	file     io.ReaderAt  // nil on a dialled line
 	stored   ring.Storage // nil unless it is the writer's own file
 	listen   func()       // has the next write to that wake the drainer
 	sameBoot bool         // this process has the clock of the records, but for the lead
 	lead     time.Duration
-	borrowed bool // its writer has a drainer of its own, which watches the stored progress
+	borrowed bool           // its writer has a drainer of its own, which watches the stored progress
+	adopted  *drain.Remains // nil unless it is a dead neighbour's file that a pump sends
+	adopter  *line          // that pump's, if it stores the progress
 	pumped   pumped
+	clock    pumpClock
 	dead     atomic.Bool
 	line     atomic.Pointer[line]
 	current  atomic.Pointer[attempt]
@@ -48,7 +50,8 @@ type session struct {
 }
 
 func (a *Agent) newSession(id *ring.Identity, nodes []drain.Node, report func(error)) *session {
-	s := &session{nodes: nodes, rounds: &a.rounds, identity: *id, report: report, searched: func() {}}
+	s := &session{nodes: nodes, agent: a, identity: *id, report: report, searched: func() {}}
+	s.pumped.eaten = make(chan struct{}, 1)
 	s.nextQuestion = rand.Uint64N(1 << 48) // so that a reply to another drainer fits no question
 	return s
 }
@@ -63,8 +66,12 @@ type attempt struct {
 	cursor    ring.Cursor
 	blocks    *ring.File // nil with no file
 	wasDead   bool       // at the last Look
+	waits     bool       // for the writer's clock, likewise
 	overtaken bool
-	scanned   bool // it has searched the rest of the file
+	skipped   bool // it has passed over a gap, and found no record since
+	// What the pump had sent began at pumpedFrom at the last Look, and had had so many additions.
+	pumpedFrom, additions uint64
+	scanned               bool // it has searched the rest of the file
 	// The cursor was at stoodAt at the last look for damage, or when it came there.
 	stoodAt    uint64
 	stoodSince time.Time
@@ -80,7 +87,7 @@ func (s *session) start(ctx context.Context, h *ring.Header) (run func()) {
 		a.blocks = ring.NewFile(s.file)
 	}
 	s.pumped.consume(h.Progress.Free)
-	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit, Rounds: s.rounds, Prompt: s.borrowed})
+	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Pool: s.agent.pool, Rounds: &s.agent.rounds, Prompt: s.borrowed})
 	s.mu.Lock()
 	s.current.Store(a)
 	a.drainer.Claim(s.claims)
@@ -92,7 +99,8 @@ func (s *session) start(ctx context.Context, h *ring.Header) (run func()) {
 }
 
 // drainFile runs until the writer is dead and its file is delivered, or ctx ends. started follows the start of the first drainer.
-func (s *session) drainFile(ctx context.Context, h ring.Header, started func()) (delivered, lossy bool) {
+func (s *session) drainFile(ctx context.Context, h ring.Header, started func()) (delivered bool) {
+	defer s.agent.enter(s)()
 	for ctx.Err() == nil && !delivered {
 		run := s.start(ctx, &h)
 		s.store()
@@ -100,18 +108,27 @@ func (s *session) drainFile(ctx context.Context, h ring.Header, started func()) 
 		started = func() {}
 		run()
 		s.store()
-		delivered, lossy = s.current.Load().drainer.Delivered()
+		delivered = s.current.Load().drainer.Delivered()
 		if later, err := ring.NewFile(s.file).Header(); err == nil {
 			h = later
 		}
 	}
-	return delivered, lossy
+	return delivered
 }
 
 // died follows the writer's end.
 func (s *session) died() {
 	s.dead.Store(true)
-	s.current.Load().drainer.Wake()
+	s.hurry()
+}
+
+// hurry is for a ring that gets no more records, and whose room another may need.
+func (s *session) hurry() { s.current.Load().drainer.Hurry(math.MaxUint64) }
+
+func (s *session) wake() {
+	if current := s.current.Load(); current != nil {
+		current.drainer.Wake()
+	}
 }
 
 // isOvertaken reports whether a pump has got further than this drainer has read, so that the next record may be overwritten.
@@ -121,22 +138,30 @@ func (a *attempt) isOvertaken(read uint64) bool {
 }
 
 // Look implements drain.Ring.
-func (a *attempt) Look() (time.Duration, bool) {
-	a.pumped.consume(a.cursor.At)
-	a.cursor.Look()
+func (a *attempt) Look() drain.Clock {
 	a.wasDead = a.dead.Load()
+	a.pumpedFrom, a.additions = a.pumped.consume(a.cursor.At)
+	a.cursor.Look()
 	a.mu.Lock()
 	a.rolls, a.tails = append(a.rolls, a.tails...), nil
 	a.mu.Unlock()
 	if a.sameBoot {
-		return ring.Now() + a.lead, true
+		return drain.Clock{Now: ring.Now() + a.lead, Known: true}
 	}
-	return a.pumped.clock()
+	clock, probing := a.clock.read(ring.Now())
+	if a.waits = probing || !clock.Known && !a.wasDead; a.adopted != nil {
+		clock.Now += a.lead
+	}
+	return clock
 }
 
 // Next implements drain.Ring.
 func (a *attempt) Next() (r ring.Record, ok bool) {
-	a.dry.Store(false)
+	if a.dry.Store(false); a.waits {
+		return r, false
+	} else if a.adopted != nil {
+		return a.nextAdopted()
+	}
 	if a.blocks != nil {
 		r, ok = a.cursor.Next(a.blocks)
 	}
@@ -156,7 +181,9 @@ func (a *attempt) Next() (r ring.Record, ok bool) {
 	}
 	if !ok {
 		a.dry.Store(true)
-		a.answerRolls()
+		if a.answerRolls(); a.pumped.starve(a.cursor.At, a.additions) {
+			go a.Progressed()
+		}
 	}
 	return r, ok
 }
@@ -202,7 +229,9 @@ func (a *attempt) answerRolls() {
 
 // Tail implements drain.Ring.
 func (a *attempt) Tail(found func(uint64)) {
-	if a.file == nil {
+	if a.adopted != nil { // its end is the answer
+		return
+	} else if a.file == nil {
 		a.askForTail(found)
 		return
 	}
@@ -214,8 +243,10 @@ func (a *attempt) Tail(found func(uint64)) {
 
 // Remains implements drain.Ring.
 func (a *attempt) Remains() *drain.Remains {
-	if !a.wasDead || a.overtaken {
+	if !a.wasDead || a.overtaken || a.waits {
 		return nil
+	} else if a.adopted != nil {
+		return &drain.Remains{Lossy: a.adopted.Lossy || a.skipped, Unreported: a.adopted.Unreported}
 	}
 	h, err := a.blocks.Header()
 	return &drain.Remains{Lossy: err != nil || h.InMemory || a.blocks.Cut(), Unreported: h.Unreported}
@@ -232,7 +263,7 @@ func (a *attempt) Sleep() {
 
 // Progressed implements drain.Ring.
 func (a *attempt) Progressed() {
-	if delivered, _ := a.drainer.Delivered(); delivered {
+	if a.drainer.Delivered() {
 		a.stop()
 	}
 	a.mu.Lock()
@@ -253,7 +284,7 @@ func (s *session) step() uint64 { return uint64(max(min(progressBytes, s.identit
 
 func (s *session) progress() ring.Progress {
 	p := s.current.Load().drainer.Progress()
-	p.Room = p.Read + roomAhead
+	p.Room = s.pumped.grant(p.Read + s.agent.window())
 	return p
 }
 

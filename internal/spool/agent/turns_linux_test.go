@@ -21,7 +21,7 @@ import (
 // adopter starts a client that counts its looks at rings, and returns what tells it that it has reached a node.
 func adopter(t *testing.T, dir string, looks *atomic.Int64) (greet func()) {
 	signals := make(chan struct{})
-	go agent.New(t.Context(), slog.Default()).Adopt(dir+"/", "ours", func(*ring.Identity) ([]drain.Node, error) {
+	go agent.New(t.Context(), slog.Default()).Adopt([]string{dir + "/"}, "ours", func(*ring.Identity) ([]drain.Node, error) {
 		looks.Add(1)
 		return nil, errors.New("only counted")
 	}, signals)

@@ -5,34 +5,44 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/spool/ring"
 )
 
 const (
-	// ringsForAUser is how many rings of one user are served at once. The others wait, and their pumps dial.
-	ringsForAUser = 1024
+	// retryEvery is how often whatever is missing is tried again: a directory, its watch, or a ring's session.
+	retryEvery = time.Second
+	// listEvery is how often a directory is listed although its watch has told of nothing.
+	listEvery = 10 * time.Second
 )
 
-// watcher learns of new rings and of their bells from one inotify instance, so it does nothing while no ring is written.
+// watcher sees to it that each ring in its places has a candidate. One inotify instance hastens that, and has the rings' bells.
 type watcher struct {
 	agent   *Agent
 	route   Route
 	inotify *os.File
 	raw     int
-	places  map[int][]*Place // by watch
+	places  []*watched
+	seats   *seats
 	serving sync.WaitGroup
 
-	mu    sync.Mutex
-	bells map[int]func() // by watch
-	stems map[string]bool
-	users map[uint32]chan struct{}
+	mu         sync.Mutex
+	bells      map[int]func()        // by watch
+	candidates map[string]*candidate // by stem
+}
+
+type watched struct {
+	Place
+	watch    atomic.Int64 // 0 while the place is not to be drained
+	listedAt time.Time
+	problem  string // the last that was logged
 }
 
 // Watch begins to drain the rings in some places. wait returns once the agent has stopped, and has stored every ring's progress.
@@ -43,26 +53,67 @@ func (a *Agent) Watch(places []Place, route Route) (wait func(), _ error) {
 	}
 	w := &watcher{
 		agent: a, route: route, inotify: os.NewFile(uintptr(raw), "inotify"), raw: raw,
-		places: map[int][]*Place{}, bells: map[int]func(){}, stems: map[string]bool{}, users: map[uint32]chan struct{}{},
+		seats: newSeats(a), bells: map[int]func(){}, candidates: map[string]*candidate{},
 	}
 	for _, p := range places {
-		watch, err := syscall.InotifyAddWatch(raw, p.directory(), syscall.IN_MOVED_TO|syscall.IN_ONLYDIR)
-		if err != nil {
-			w.inotify.Close()
-			return nil, fmt.Errorf("watch %s: %w", p.directory(), err)
-		}
-		w.places[watch] = append(w.places[watch], &p)
+		w.places = append(w.places, &watched{Place: p})
 	}
+	w.reconcile()
 	context.AfterFunc(a.ctx, func() { _ = w.inotify.SetReadDeadline(time.Unix(1, 0)) })
 	w.serving.Go(w.run)
+	w.serving.Go(func() {
+		for sleep(a.ctx, alarm.Together(retryEvery)) {
+			w.reconcile()
+			w.seats.review()
+		}
+	})
 	return func() {
 		w.serving.Wait()
+		w.seats.announcing.Wait()
 		w.inotify.Close()
 	}, nil
 }
 
+// reconcile provides and watches each place, and lists those that are due.
+func (w *watcher) reconcile() {
+	for _, p := range w.places {
+		problem := ""
+		if err := w.tend(p); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if problem = err.Error(); problem != p.problem {
+				w.agent.log.Error("the rings in a directory are not drained", "directory", p.directory(), "error", err)
+			}
+		}
+		p.problem = problem
+	}
+}
+
+func (w *watcher) tend(p *watched) error {
+	if p.Provide != nil {
+		if err := p.Provide(p.directory()); err != nil {
+			p.watch.Store(0)
+			return err
+		}
+	}
+	watch, err := syscall.InotifyAddWatch(w.raw, p.directory(), syscall.IN_MOVED_TO|syscall.IN_ONLYDIR)
+	if p.watch.Swap(int64(watch)) == int64(watch) && err == nil && time.Since(p.listedAt) < listEvery {
+		return nil
+	}
+	p.listedAt = time.Time{}
+	if err = errors.Join(os.NewSyscallError("inotify_add_watch", err), w.list(p)); err == nil {
+		p.listedAt = time.Now()
+	}
+	return err
+}
+
+func (w *watcher) list(p *watched) error {
+	stems, err := p.list()
+	for _, stem := range stems {
+		w.found(stem)
+	}
+	return err
+}
+
 func (w *watcher) run() {
-	w.lookAtAll()
 	events := make([]byte, 64<<10)
 	for {
 		n, err := w.inotify.Read(events)
@@ -83,9 +134,11 @@ func (w *watcher) take(watch int, mask uint32, name []byte) {
 		w.lookAtAll()
 		return
 	}
-	for _, p := range w.places[watch] {
-		if stem, ok := p.stemOf(string(name), ring.RingSuffix); ok {
-			w.found(p, stem)
+	for _, p := range w.places {
+		if p.watch.Load() != int64(watch) {
+			continue
+		} else if stem, ok := p.stemOf(string(name), ring.RingSuffix); ok {
+			w.found(stem)
 		}
 	}
 	w.mu.Lock()
@@ -96,11 +149,9 @@ func (w *watcher) take(watch int, mask uint32, name []byte) {
 }
 
 func (w *watcher) lookAtAll() {
-	for _, places := range w.places {
-		for _, p := range places {
-			for _, stem := range p.list() {
-				w.found(p, stem)
-			}
+	for _, p := range w.places {
+		if p.watch.Load() != 0 {
+			_ = w.list(p) // reconcile does so again
 		}
 	}
 	w.mu.Lock()
@@ -110,56 +161,29 @@ func (w *watcher) lookAtAll() {
 	}
 }
 
-func (w *watcher) found(p *Place, stem string) {
+// found gives a stem's file a candidate, and stops that of any earlier file there.
+func (w *watcher) found(stem string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.stems[stem] {
+	inode, err := inodeOf(stem)
+	old := w.candidates[stem]
+	if err != nil || old != nil && old.inode == inode {
 		return
+	} else if old != nil {
+		old.stop()
 	}
-	w.stems[stem] = true
+	ctx, stop := context.WithCancel(w.agent.ctx)
+	c := &candidate{watcher: w, stem: stem, inode: inode, stop: stop}
+	w.candidates[stem] = c
 	w.serving.Go(func() {
-		err := w.serve(p, stem)
-		if errors.Is(err, fs.ErrPermission) {
-			w.agent.log.Debug("a ring is left to its pump", "ring", stem+ring.RingSuffix, "error", err)
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			w.agent.log.Warn("a ring is not drained", "ring", stem+ring.RingSuffix, "error", err)
-		}
+		defer stop()
+		c.attend(ctx)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		delete(w.stems, stem)
+		if w.candidates[stem] == c {
+			delete(w.candidates, stem)
+		}
 	})
-}
-
-func (w *watcher) serve(p *Place, stem string) error {
-	info, err := os.Lstat(stem + ring.RingSuffix)
-	if err != nil {
-		return err
-	}
-	seats := w.seatsOf(info.Sys().(*syscall.Stat_t).Uid)
-	select {
-	case seats <- struct{}{}:
-		defer func() { <-seats }()
-	case <-w.agent.ctx.Done():
-		return nil
-	}
-	f, h, err := openRing(stem)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if p.IsMeant != nil && !p.IsMeant(w.agent.ctx, h.Address) {
-		return nil
-	}
-	return w.agent.serveFile(f, h, w.route, w.addBell)
-}
-
-func (w *watcher) seatsOf(user uint32) chan struct{} {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.users[user] == nil {
-		w.users[user] = make(chan struct{}, ringsForAUser)
-	}
-	return w.users[user]
 }
 
 // addBell has a function called at the next write to a file, and again after each call of listen. Node.js rings with every record.

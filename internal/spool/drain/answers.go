@@ -174,6 +174,8 @@ func (s *Drainer) settle(done []answered) {
 		case a.kind == itemTally:
 			s.tally.counting = noPosition
 			continue
+		case a.kind == itemLoss:
+			s.ledger.decide(a.item, lost)
 		case a.kind == itemEvent && a.result == clientproto.Refused:
 			s.drop(a.item, refused)
 			s.released.push(a.item)

@@ -39,8 +39,8 @@ const (
 
 // Ring is a ring and its writer, as a drainer sees them. No method may wait for the writer, or call the drainer's while Next or Remains runs.
 type Ring interface {
-	// Look precedes each run of Next, and returns the time by the writer's clock, if that is known.
-	Look() (now time.Duration, known bool)
+	// Look precedes each run of Next, and returns the writer's clock.
+	Look() Clock
 	// Next returns the next record. Its payload is valid until the next call.
 	Next() (ring.Record, bool)
 	// Remains follows a Next that has found nothing. It returns nil unless the writer was dead at the last Look.
@@ -63,6 +63,12 @@ type Ring interface {
 	Progressed()
 }
 
+// Clock is what a drainer knows of a writer's clock: it shows Now, or up to Span more.
+type Clock struct {
+	Now, Span time.Duration
+	Known     bool
+}
+
 // Remains is what a dead writer has left outside its records.
 type Remains struct {
 	Lossy      bool     // records may be missing
@@ -83,8 +89,8 @@ type Config struct {
 	Drained bool
 	// Nodes has at least one. The others serve only while the first is late or does not work.
 	Nodes []Node
-	// Memory bounds the bytes of the records that are read and have no answer.
-	Memory int
+	// Pool, if set, bounds the memory that it shares with other drainers.
+	Pool *Pool
 	// Linger is as the Go library's option.
 	Linger time.Duration
 	// Rounds, if set, is shared with the process's other drainers.
@@ -141,10 +147,12 @@ type Drainer struct {
 	tally        tally
 	horizon      uint64  // how far to read before any event is sent, or 0
 	inherited    []*item // those events
+	unorderedTo  uint64  // the horizon, if there was no room to read so far
 	end          *item   // waits for all others
 	finished     bool    // a node was told so, and no record has come since
 	changed      bool    // items have ended with no answer, and the ring has not been told
-	lossy        bool    // records are missing
+	naming       naming
+	charged      int64 // to the pool
 	remains      *Remains
 	wanted       uint64        // somebody waits for this position to be settled
 	waitingSince time.Duration // when it last had an acknowledgement, or began to wait for one, or 0
@@ -156,8 +164,9 @@ func New(r Ring, config Config) *Drainer {
 	from := &config.From
 	s := &Drainer{
 		config: config, ring: r, started: time.Now(), timer: time.NewTimer(0), wakeup: make(chan struct{}, 1),
-		beat: &cmp.Or(config.Rounds, new(Rounds)).beat, timeout: minTimeout, returnAfter: minReturn, movingSince: -movePatience, lossy: from.Lossy,
-		ledger: ledger{read: from.Free, counts: from.Freed, freed: from.Freed},
+		beat: &cmp.Or(config.Rounds, new(Rounds)).beat, timeout: minTimeout, returnAfter: minReturn, movingSince: -movePatience,
+		naming: naming{sending: from.Losses, reading: from.Losses},
+		ledger: ledger{read: from.Free, counts: from.Freed, freed: from.Freed, losses: from.Losses},
 		tally:  tally{counted: from.Freed.Dropped, uncounted: noPosition, counting: noPosition},
 	}
 	s.notesTimer = stoppedTimer(s.Wake)
@@ -171,6 +180,7 @@ func (s *Drainer) now() time.Duration { return time.Since(s.started) }
 
 // Run delivers until ctx ends.
 func (s *Drainer) Run(ctx context.Context) {
+	defer s.leavePool()
 	defer s.timer.Stop()
 	defer func() {
 		if c := s.pace.chime.Load(); c != nil {
@@ -236,7 +246,7 @@ func (s *Drainer) hasUnsent() bool { return !s.backlog.empty() || !s.stalled.emp
 // settled is the ledger's, as far as the drainer knows all that is open. The caller holds mu.
 func (s *Drainer) settled() uint64 {
 	settled := min(s.ledger.settled(), s.tally.uncounted, s.tally.counting)
-	if s.horizon > 0 {
+	if s.horizon > 0 || s.ledger.read < s.unorderedTo {
 		return min(settled, s.config.From.Settled)
 	}
 	return settled
@@ -289,6 +299,7 @@ func (s *Drainer) progressed() {
 	flushing := s.settled() < s.wanted
 	ended := s.pace.flushing.Swap(flushing) && !flushing
 	s.noteWaiting()
+	s.charge()
 	more := ended || !s.released.empty() || s.end != nil || s.tally.uncounted != noPosition || s.ledger.read-s.ledger.free() > uint64(s.config.Buffer/2)
 	s.mu.Unlock()
 	if more {
@@ -305,15 +316,15 @@ func (s *Drainer) Progress() ring.Progress {
 	l := &s.ledger
 	return ring.Progress{
 		Free: l.free(), Settled: s.settled(), Read: l.read, Horizon: max(l.read, s.config.From.Horizon), Counts: l.counts, Freed: l.freed,
-		Filtered: s.filtered > 0 || s.config.From.Filtered, Lossy: s.lossy,
+		Filtered: s.filtered > 0 || s.config.From.Filtered, Losses: l.losses,
 	}
 }
 
 // Delivered reports whether the writer is dead, and the cluster has all that it left.
-func (s *Drainer) Delivered() (delivered, lossy bool) {
+func (s *Drainer) Delivered() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.remains != nil && len(s.ledger.entries) == 0, s.lossy
+	return s.remains != nil && len(s.ledger.entries) == 0
 }
 
 // Finished reports whether the cluster knows that the ring has ended.

@@ -21,14 +21,17 @@ type item struct {
 	key    uint64 // a hash of an event's or a notice's entity and key
 
 	stamp   time.Duration // its record's time
-	emitted time.Duration // the same by the drainer's clock
+	emitted time.Duration // the same by the drainer's clock, at the latest
+	earlier time.Duration // how much sooner it may have been
 	expiry  time.Duration // when an event is given up
 	sentAt  time.Duration // when it was first sent on the current link, or 0
 
 	kind      itemKind
-	dated     bool // emitted is known, and is not just when it was read
-	inherited bool // an earlier drainer may have sent it
+	abandons  uint8 // the name that a loss ends
+	dated     bool  // emitted is known, and is not just when it was read
+	inherited bool  // an earlier drainer may have sent it
 	resumes   bool
+	unordered bool // earlier events of its key may be unread
 	decides   bool // its type can decide a verdict
 }
 
@@ -42,6 +45,7 @@ const (
 	itemProbe           // is a frame of no notes
 	itemCount           // reports how many events the writer has dropped
 	itemTally           // reports how many the drainer has, and has no record
+	itemLoss            // says that records are missing
 	itemEnd             // says that the ring is delivered
 )
 

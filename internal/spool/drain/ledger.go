@@ -19,6 +19,7 @@ type ledger struct {
 	mixed   bool
 
 	counts, freed ring.Counts
+	losses        uint8 // as in a progress
 }
 
 type entry struct {
@@ -36,6 +37,7 @@ const (
 	conflict
 	dropped
 	refused
+	lost // it stands for records that are missing
 )
 
 func (o outcome) addTo(c *ring.Counts) {
@@ -116,7 +118,9 @@ func (l *ledger) vacate(it *item) {
 	l.entryOf(it).open, l.open, l.live = nil, l.open-1, l.live-it.size()
 	gone := 0
 	for ; gone < len(l.entries) && l.entries[gone].open == nil; gone++ {
-		l.entries[gone].outcome.addTo(&l.freed)
+		if l.entries[gone].outcome.addTo(&l.freed); l.entries[gone].outcome == lost {
+			l.losses = nextName(l.losses)
+		}
 	}
 	if l.base += uint64(gone); gone == len(l.entries) && cap(l.entries) <= 1024 {
 		l.entries = l.entries[:0]

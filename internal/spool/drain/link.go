@@ -57,6 +57,7 @@ type link struct {
 	deferrable    bool            // what the node was last told
 	acknowledged  bool            // something was
 	named         bool            // the node knows whose ring this is
+	name          uint8           // and by which of its names
 	rolls         []roll
 	batchInterval batchInterval
 	lateness
@@ -257,8 +258,11 @@ func (l *link) batch(b []byte) []byte {
 		if from == &s.stalled {
 			l.stalledItems[l.base+uint64(len(l.sent))] = true
 		}
-		if it.kind == itemEnd {
+		switch it.kind {
+		case itemEnd:
 			b = l.appendFinished(b)
+		case itemLoss:
+			b = l.appendLoss(b, it)
 		}
 		if it.isReport() {
 			b, frame = append(b, it.data...), -1
@@ -290,7 +294,7 @@ func (l *link) batch(b []byte) []byte {
 		}
 	}
 	l.waiting, l.behind = s.hasUnsent(), !s.backlog.empty() || s.unread
-	if s.unread && s.backlog.empty() && s.liveBytes() < s.config.Memory {
+	if s.unread && s.backlog.empty() && s.hasRoom() {
 		s.Wake()
 	}
 	b = l.appendDeferrable(b, now)
@@ -313,11 +317,13 @@ func (l *link) batch(b []byte) []byte {
 func (l *link) appendEvent(b []byte, it *item, now time.Duration) []byte {
 	start := len(b)
 	b = append(b, it.data...)
-	if it.kind == itemEvent && it.resumes && l.drainer.hidesDrop(it) {
+	if it.kind == itemEvent && it.resumes && (it.unordered || l.drainer.hidesDrop(it)) {
 		clientproto.MakeUnsure(b[start:])
 	}
 	if it.dated && l.conn.Ages {
-		b = clientproto.AddAge(b, start, now-it.emitted)
+		if b = clientproto.AddAge(b, start, now-it.emitted); it.earlier >= time.Millisecond {
+			b = clientproto.AddEarlier(b, start, it.earlier)
+		}
 	}
 	return b
 }

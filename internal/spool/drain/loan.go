@@ -21,6 +21,8 @@ const (
 	choresEvery = time.Second
 	// A writer of more than busyRate events a second keeps its ring: its wake-ups are a small part of its cost, and its node may need the time.
 	busyRate = 250
+	// maxPatience bounds the wait for a borrower. A lender times no answers, so one slow moment would set that for the whole loan.
+	maxPatience = minTimeout
 	// Records that are due within one dueSteps of a beat share a mark.
 	dueSteps = 4
 )
@@ -38,7 +40,8 @@ type Borrower interface {
 }
 
 type loan struct {
-	lent atomic.Bool
+	lent      atomic.Bool
+	following bool // the lender has read for the last time. The drainer's mu guards this.
 
 	mu                spin.Mutex
 	marks             []mark
@@ -114,7 +117,8 @@ func (s *Drainer) lends(atHome, patient bool) bool {
 		if l.busy || !atHome || s.pace.chime.Load() == nil {
 			l.since = now
 		}
-		onBeat := patient && s.pace.onBeat.Load() // now is enough, since any doubt's roll call takes a drainer off it
+		// Now is enough, since any doubt's roll call takes a drainer off the beat. One that has caused this look would end the loan at once, and put the next off.
+		onBeat := patient && s.pace.onBeat.Load() && !s.pace.flushing.Load()
 		if !onBeat || now-l.since < max(l.calm, minCalm) || !s.config.Borrower.Ready() || !s.beginLoan(now) {
 			return false
 		}
@@ -146,12 +150,15 @@ func (s *Drainer) beginLoan(now time.Duration) (begun bool) {
 	l := &s.loan
 	l.mu.Lock()
 	period := s.beat.Period() // even with one node, since the borrower may fail apart from it
-	l.marks, l.choresAt, l.patience = nil, now+choresEvery, period+max(s.answerTimes.knownLimit(), minLate+period)
+	l.marks, l.choresAt, l.patience = nil, now+choresEvery, min(period+max(s.answerTimes.knownLimit(), minLate+period), maxPatience)
 	l.mu.Unlock()
 	l.since = now
 	l.lent.Store(true)
 	s.config.Borrower.Lend()
 	s.readRing()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l.following = true
 	return true
 }
 
@@ -159,13 +166,15 @@ func (s *Drainer) beginLoan(now time.Duration) (begun bool) {
 func (s *Drainer) follow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.loan.lent.Load() || len(s.ledger.entries) > 0 || s.settled() < s.ledger.read {
+	if !s.loan.following || len(s.ledger.entries) > 0 || s.settled() < s.ledger.read {
 		return
 	}
 	p, tail, whole := s.config.Borrower.Stored()
 	if l := &s.ledger; whole && p.Free >= l.read && p.Free <= tail {
 		l.read, l.counts, l.freed, s.tally.counted = p.Free, p.Freed, p.Freed, p.Freed.Dropped
-		s.lossy, s.config.From.Filtered = s.lossy || p.Lossy, s.config.From.Filtered || p.Filtered
+		if s.config.From.Filtered = s.config.From.Filtered || p.Filtered; p.Losses > l.losses {
+			l.losses, s.naming.sending, s.naming.reading = p.Losses, p.Losses, p.Losses
+		}
 		s.pace.flushing.Store(s.settled() < s.wanted)
 	}
 }
@@ -179,6 +188,7 @@ func (s *Drainer) recall(late bool) {
 	s.follow()
 	s.mu.Lock()
 	l.lent.Store(false)
+	l.following = false
 	from := s.ledger.read
 	s.mu.Unlock()
 	s.config.Borrower.Recall(from)

@@ -24,6 +24,7 @@ type process struct {
 	node     *streamtest.Node
 	nodes    []drain.Node
 	rounds   *drain.Rounds
+	pool     *drain.Pool
 	moves    atomic.Int64
 
 	mu      sync.Mutex
@@ -40,13 +41,13 @@ type life struct {
 	killed bool // under the process's lock
 }
 
-func (l *life) Look() (time.Duration, bool) { return ring.Now(), true }
-func (l *life) Next() (ring.Record, bool)   { return l.cursor.Next(l.ring) }
-func (l *life) Remains() *drain.Remains     { return nil }
-func (l *life) Sleep()                      {}
-func (l *life) Tail(found func(uint64))     { found(l.ring.Tail()) }
-func (l *life) Acked([]byte)                {}
-func (l *life) Report(error)                {}
+func (l *life) Look() drain.Clock         { return drain.Clock{Now: ring.Now(), Known: true} }
+func (l *life) Next() (ring.Record, bool) { return l.cursor.Next(l.ring) }
+func (l *life) Remains() *drain.Remains   { return nil }
+func (l *life) Sleep()                    {}
+func (l *life) Tail(found func(uint64))   { found(l.ring.Tail()) }
+func (l *life) Acked([]byte)              {}
+func (l *life) Report(error)              {}
 
 func (l *life) Greeted(*clientproto.Greeting)                         {}
 func (l *life) Ask([]clientproto.Question, func([]clientproto.Reply)) {}
@@ -74,7 +75,7 @@ func (p *process) restart() {
 		p.kill()
 	}
 	l := &life{process: p, cursor: ring.Cursor{At: p.stored.Free, Salt: p.identity.Salt}}
-	l.Drainer = drain.New(l, drain.Config{Identity: p.identity, From: p.stored, Drained: true, Nodes: p.nodes, Memory: 64 << 20, Rounds: p.rounds})
+	l.Drainer = drain.New(l, drain.Config{Identity: p.identity, From: p.stored, Drained: true, Nodes: p.nodes, Pool: p.pool, Rounds: p.rounds})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { l.Run(ctx) })
@@ -129,15 +130,21 @@ func TestEveryRecordOutlivesItsDrainers(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, seed)
+			runRandomFaults(t, seed, nil)
 		})
 	}
 }
 
-func runRandomFaults(t *testing.T, seed uint64) {
+// A drainer may have no room to read as far as the records that an earlier one has had moved.
+func TestEveryRecordOutlivesDrainersWithLittleRoom(t *testing.T) {
+	t.Parallel()
+	runRandomFaults(t, 1, drain.NewPool(24<<10))
+}
+
+func runRandomFaults(t *testing.T, seed uint64, pool *drain.Pool) {
 	const buffer = 32 << 10
 	p, random, answers := newProcess(t, buffer), rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
-	if seed >= 6 {
+	if p.pool = pool; seed >= 6 {
 		p.nodes, p.rounds, seed = piped(t, p.node), new(drain.Rounds), seed-5
 		p.restart()
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -27,6 +26,7 @@ const (
 
 var (
 	errDamaged = errors.New("the ring has a record that makes no sense")
+	errLacking = errors.New("its process has died with events that its ring's file does not have")
 	errSkipped = errors.New("some of the ring's records are damaged or missing")
 )
 
@@ -68,23 +68,23 @@ func (s *Drainer) liveBytes() int {
 
 // readRing returns how many records it has read.
 func (s *Drainer) readRing() (count int) {
-	clock, dated := s.ring.Look()
+	clock := s.ring.Look()
 	now := s.now()
 	s.mu.Lock()
 	free := s.ledger.free()
-	for s.unread = true; s.backlog.count < readAhead && s.ledger.live < s.config.Memory; count++ {
+	for s.unread = true; s.backlog.count < readAhead && s.charge(); count++ {
 		r, ok := s.ring.Next()
 		if !ok {
 			s.unread = false
 			break
 		}
-		s.take(&r, now, clock-r.Time, dated && clock-r.Time > -clockSlack)
+		s.take(&r, now, clock)
 		s.ledger.read = r.End
 	}
 	if !s.unread && s.remains == nil {
 		s.takeRemains()
 	}
-	if s.horizon > 0 && (s.ledger.read >= s.horizon || s.remains != nil || s.ledger.live >= s.config.Memory) {
+	if s.horizon > 0 && (s.ledger.read >= s.horizon || s.remains != nil || !s.charge()) {
 		s.admitInherited()
 	}
 	progressed := s.ledger.free() != free || s.changed
@@ -96,11 +96,11 @@ func (s *Drainer) readRing() (count int) {
 	return count
 }
 
-// take enters a record of an age in the ledger. The caller holds mu.
-func (s *Drainer) take(r *ring.Record, now, age time.Duration, dated bool) {
+// take enters a record in the ledger. The caller holds mu.
+func (s *Drainer) take(r *ring.Record, now time.Duration, clock Clock) {
 	l := &s.ledger
 	if r.At != l.read { // a scan has skipped what was damaged, or in memory
-		s.lossy, s.problem = true, fmt.Errorf("%w: %w", ErrDropped, errSkipped)
+		s.lose(errSkipped)
 	}
 	if s.end != nil { // the writer has gone on
 		s.finish(s.end)
@@ -118,12 +118,14 @@ func (s *Drainer) take(r *ring.Record, now, age time.Duration, dated bool) {
 	}
 	it := s.itemOf(r)
 	if it == nil {
-		s.lossy, s.problem = true, fmt.Errorf("%w: %w", ErrDropped, errDamaged)
+		s.lose(errDamaged)
 		return
 	}
-	if it.emitted, it.dated = now, dated; dated {
-		it.emitted -= age
+	age := clock.Now - r.Time
+	if it.emitted, it.dated = now, clock.Known && age+clock.Span > -clockSlack; it.dated {
+		it.emitted, it.earlier = now-max(age, 0), clock.Span+min(age, 0)
 	}
+	it.unordered = r.At < s.unorderedTo
 	it.expiry = it.emitted + min(s.config.GiveUp, math.MaxInt64-max(it.emitted, 0))
 	it.inherited = s.config.Drained && it.emitted < 0
 	s.loan.date(it, s.beat.Period(), now)
@@ -148,10 +150,14 @@ func (s *Drainer) open(it *item, at uint64) {
 	}
 }
 
-// admitInherited puts the records that an earlier drainer has had moved back in their first order. The caller holds mu.
+// admitInherited puts the records that an earlier drainer has had moved back in their first order, as far as it has had room to read them. The caller holds mu.
 func (s *Drainer) admitInherited() {
+	if s.ledger.read < s.horizon && s.remains == nil {
+		s.unorderedTo = s.horizon
+	}
 	slices.SortFunc(s.inherited, func(a, b *item) int { return cmp.Compare(a.origin, b.origin) })
 	for _, it := range s.inherited {
+		it.unordered = s.unorderedTo > 0
 		s.order.admit(it, &s.backlog)
 	}
 	s.inherited, s.horizon = nil, 0
@@ -162,7 +168,9 @@ func (s *Drainer) takeRemains() {
 	if s.remains = s.ring.Remains(); s.remains == nil {
 		return
 	}
-	s.lossy = s.lossy || s.remains.Lossy || s.ledger.read < s.horizon
+	if s.remains.Lossy || s.ledger.read < max(s.horizon, s.unorderedTo) {
+		s.lose(errLacking)
+	}
 	if s.end != nil {
 		s.finish(s.end)
 	}
@@ -183,7 +191,7 @@ func (s *Drainer) gatherOwn() {
 	}
 	if it := s.end; it != nil && s.settled() == it.origin && s.ledger.entries[0].open == it {
 		notes := []clientproto.Note{{First: clientproto.EndCall, Count: 1}}
-		if s.lossy {
+		if s.naming.reading > 0 { // notes may be missing too
 			notes = nil
 		}
 		s.ledger.rewrite(it, itemEnd, clientproto.AppendNotes(nil, s.config.Process, notes))
@@ -200,15 +208,16 @@ func (s *Drainer) gatherOwn() {
 }
 
 // compact has the writer copy the oldest open records to the ring's end, once they hold back the room of many that are answered.
+// A drainer that has no room would not come to the copies.
 func (s *Drainer) compact() {
 	s.mu.Lock()
 	l, buffer, now := &s.ledger, uint64(s.config.Buffer), s.now()
 	span := l.read - l.free()
 	var bodies [][]byte
-	if span > buffer/2+buffer/8 && span > uint64(l.live)+buffer/8 && s.remains == nil && (l.free() > s.movingUpTo || now > s.movingSince+movePatience) {
+	if span > buffer/2+buffer/8 && span > uint64(l.live)+buffer/8 && s.remains == nil && s.charge() && (l.free() > s.movingUpTo || now > s.movingSince+movePatience) {
 		size := 0
 		for i := 0; i < len(l.entries) && size <= s.config.Buffer/16; i++ {
-			if it := l.entries[i].open; it != nil && it.kind != itemEnd {
+			if it := l.entries[i].open; it != nil && it.kind < itemLoss {
 				r := it.record()
 				bodies, size = append(bodies, r.AppendMoved(nil)), size+it.size()
 				s.movingUpTo, s.movingSince = l.entries[i].at, now

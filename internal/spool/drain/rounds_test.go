@@ -61,7 +61,7 @@ type visited struct {
 	blocked         atomic.Pointer[chan struct{}]
 }
 
-func (v *visited) Look() (time.Duration, bool) {
+func (v *visited) Look() drain.Clock {
 	if until := v.blocked.Load(); until != nil {
 		<-*until
 	}
@@ -70,7 +70,7 @@ func (v *visited) Look() (time.Duration, bool) {
 	} else {
 		v.alone.Add(1)
 	}
-	return ring.Now(), true
+	return drain.Clock{Now: ring.Now(), Known: true}
 }
 
 func TestCalmRingsAreVisitedInRoundsAndOneThatBlocksStopsNoOther(t *testing.T) {
@@ -86,7 +86,7 @@ func TestCalmRingsAreVisitedInRoundsAndOneThatBlocksStopsNoOther(t *testing.T) {
 		v := &visited{inRounds: &inRounds, alone: &alone}
 		v.process = &process{identity: ring.Identity{Process: fmt.Sprint("shop.", i), Buffer: 32 << 20, Window: 1024, GiveUp: time.Hour}}
 		v.ring, _ = ring.NewWriter(v.identity, "", 0)
-		v.Drainer = drain.New(v, drain.Config{Identity: v.identity, Nodes: nodes, Memory: 64 << 20, Rounds: &rounds})
+		v.Drainer = drain.New(v, drain.Config{Identity: v.identity, Nodes: nodes, Rounds: &rounds})
 		all = append(all, v)
 		go v.Run(t.Context())
 	}

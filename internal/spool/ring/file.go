@@ -91,6 +91,15 @@ func (f *File) blocksFrom(first uint64) (blocks []uint64) {
 	return slices.Compact(blocks)
 }
 
+// SlotBytes is the size of each of a file's slots.
+const SlotBytes = slotBytes
+
+// ParseSlot returns the block in a whole slot and its position. It reports false if there is none, or all of it lies before free.
+func ParseSlot(slot []byte, free uint64) (at uint64, block []byte, needed bool) {
+	number := binary.LittleEndian.Uint64(slot)
+	return (number - 1) * blockBytes, slot[8:], number > free/blockBytes && number <= maxPosition/blockBytes
+}
+
 // Cut reports whether the file ends within a block that is in use, which no writer does to it.
 func (f *File) Cut() bool {
 	f.lookAtAll()

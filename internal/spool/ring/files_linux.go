@@ -16,7 +16,7 @@ import (
 
 const (
 	tmpfsMagic = 0x01021994
-	// spareShare is the part of a tmpfs that rings leave to other programs.
+	// spareShare is the part of a tmpfs that rings leave to other programs. Headers may use half of that, since a ring with none has no line.
 	spareShare = 4
 	// growthPause is how long a file does not try to grow after it has failed to.
 	growthPause = 100 * time.Millisecond
@@ -37,11 +37,12 @@ type files struct {
 	open     context.Context
 	hangUp   context.CancelFunc
 	lineTo   func(*net.UnixConn)
-	offered  chan net.Conn // nil unless the writer wants its drainers' connections
+	offered  chan net.Conn // as in its home
 }
 
-func createFiles(id *Identity, stem string, slots int, lineTo func(*net.UnixConn)) (_ *files, err error) {
-	header, err := id.header()
+// createFiles leaves the file under a name that no drainer looks at.
+func createFiles(h *home, stem string) (_ *files, err error) {
+	header, err := h.id.header()
 	if err != nil {
 		return nil, err
 	}
@@ -49,12 +50,13 @@ func createFiles(id *Identity, stem string, slots int, lineTo func(*net.UnixConn
 	if err := CheckDirectory(directory); err != nil {
 		return nil, err
 	}
-	f := &files{stem: stem, mode: 0o600, lineTo: lineTo}
+	var system syscall.Statfs_t
+	if syscall.Statfs(directory, &system) != nil || !hasRoom(&system, 2*spareShare, HeaderBytes) {
+		return nil, fmt.Errorf("%s is over seven eighths full", directory)
+	}
+	f := &files{stem: stem, mode: 0o600, lineTo: h.lineTo, offered: h.offered}
 	if info, err := os.Stat(directory); err == nil && info.Mode()&fs.ModeSetgid != 0 {
 		f.mode = 0o660
-	}
-	if id.OwnDrainer && id.Address == "" {
-		f.offered = make(chan net.Conn)
 	}
 	f.open, f.hangUp = context.WithCancel(context.Background())
 	defer func() {
@@ -68,10 +70,7 @@ func createFiles(id *Identity, stem string, slots int, lineTo func(*net.UnixConn
 	if f.file, err = os.OpenFile(stem+NewSuffix, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return nil, err
 	}
-	if !f.hasRoom() {
-		return nil, fmt.Errorf("%s is over three quarters full", directory)
-	}
-	if id.OwnDrainer { // a kernel with no such locks refuses IsLocked too
+	if h.id.OwnDrainer { // a kernel with no such locks refuses IsLocked too
 		if err := syscall.FcntlFlock(f.file.Fd(), setOpenFileLock, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil && !errors.Is(err, syscall.EINVAL) {
 			return nil, os.NewSyscallError("fcntl", err)
 		}
@@ -79,19 +78,32 @@ func createFiles(id *Identity, stem string, slots int, lineTo func(*net.UnixConn
 	if _, err := f.file.Write(header); err != nil {
 		return nil, err
 	}
-	if f.mapped, err = syscall.Mmap(int(f.file.Fd()), 0, int(slotAt(min(slots, maxSlots))), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED); err != nil {
+	if f.mapped, err = syscall.Mmap(int(f.file.Fd()), 0, int(slotAt(min(h.slots, maxSlots))), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED); err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
 	if err := f.file.Chmod(f.mode); err != nil {
 		return nil, err
 	}
-	if err := os.Rename(stem+NewSuffix, stem+RingSuffix); err != nil {
-		return nil, err
-	}
 	return f, nil
 }
 
-// IsLocked reports whether a writer with a drainer of its own still has a file. Anyone who can open that may ask.
+func (f *files) publish() error {
+	err := os.Rename(f.stem+NewSuffix, f.stem+RingSuffix)
+	if err != nil {
+		_ = os.Remove(f.stem + NewSuffix) // so that it is made anew
+	}
+	return err
+}
+
+func (f *files) removed() bool { return IsRemoved(f.file) }
+
+// IsRemoved reports whether a file has no name any more.
+func IsRemoved(file *os.File) bool {
+	var stat syscall.Stat_t
+	return syscall.Fstat(int(file.Fd()), &stat) == nil && stat.Nlink == 0
+}
+
+// IsLocked reports whether a writer that locks its file still has it. Anyone who can open that may ask.
 func IsLocked(file *os.File) (bool, error) {
 	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
 	err := syscall.FcntlFlock(file.Fd(), getOpenFileLock, &lock)
@@ -110,19 +122,25 @@ func CheckDirectory(directory string) error {
 	return nil
 }
 
-// listen makes the socket, whose name stays when it closes, since only a refusal shows a death.
+// listen makes the socket, whose name stays when it closes, since only a refusal shows a death. So it gets that name once it listens.
 func (f *files) listen() error {
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: f.stem + SocketSuffix})
+	bound := f.stem + BindSuffix
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: bound})
 	if err != nil {
 		return err
 	}
 	listener.SetUnlinkOnClose(false)
+	if err := errors.Join(os.Chmod(bound, f.mode), os.Rename(bound, f.stem+SocketSuffix)); err != nil {
+		listener.Close()
+		_ = os.Remove(bound) // a cleaner may have
+		return err
+	}
 	if f.listener != nil {
 		f.listener.Close()
 	}
 	f.listener = listener
 	go f.serve(listener)
-	return os.Chmod(f.stem+SocketSuffix, f.mode)
+	return nil
 }
 
 func (f *files) mend() {
@@ -164,12 +182,9 @@ func (f *files) ringBell() {
 
 var awake = []byte{0}
 
-func (f *files) hasRoom() bool {
-	var system syscall.Statfs_t
-	if syscall.Fstatfs(int(f.file.Fd()), &system) != nil {
-		return false
-	}
-	return system.Blocks == 0 || system.Bavail >= system.Blocks/spareShare+slotBytes/uint64(system.Bsize) // one with no size has no limit
+// hasRoom reports whether a tmpfs can give so many bytes, and keep one part in so many free. One with no size has no limit.
+func hasRoom(system *syscall.Statfs_t, parts, bytes uint64) bool {
+	return system.Blocks == 0 || system.Bavail >= system.Blocks/parts+bytes/uint64(system.Bsize)
 }
 
 // grow returns nil if the file may not grow.
@@ -178,7 +193,8 @@ func (f *files) grow() []byte {
 	if start >= int64(len(f.mapped)) || Now() < f.retryAt {
 		return nil
 	}
-	if !f.hasRoom() || syscall.Fallocate(int(f.file.Fd()), 0, start, slotBytes) != nil {
+	var system syscall.Statfs_t
+	if syscall.Fstatfs(int(f.file.Fd()), &system) != nil || !hasRoom(&system, spareShare, slotBytes) || syscall.Fallocate(int(f.file.Fd()), 0, start, slotBytes) != nil {
 		f.retryAt = Now() + growthPause
 		return nil
 	}

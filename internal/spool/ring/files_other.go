@@ -4,18 +4,18 @@ package ring
 
 import (
 	"errors"
-	"net"
+	"io/fs"
 	"time"
 )
 
 // files is never made, so every ring is in memory.
 type files struct {
-	mapped  []byte
-	turn    bool
-	offered chan net.Conn
+	mapped []byte
+	turn   bool
+	stem   string
 }
 
-func createFiles(*Identity, string, int, func(*net.UnixConn)) (*files, error) {
+func createFiles(*home, string) (*files, error) {
 	return nil, CheckDirectory("")
 }
 
@@ -25,6 +25,12 @@ func CheckDirectory(string) error { return errors.New("only Linux keeps rings in
 func (*files) grow() []byte { return nil }
 
 func (*files) mend() {}
+
+func (*files) publish() error { return nil }
+
+func (*files) removed() bool { return false }
+
+func isTrusted(fs.FileInfo, string) bool { return false }
 
 func (*files) ringBell() {}
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -29,6 +30,7 @@ const (
 	RingSuffix   = ".ring"
 	SocketSuffix = ".sock"
 	NewSuffix    = ".new"
+	BindSuffix   = ".bind"
 )
 
 // AddressOf returns a URL's host and port as a header has them.
@@ -46,38 +48,39 @@ func PortDirectory(port string) string {
 	return fmt.Sprintf("/dev/shm/rove-%d-%s", namespace, port)
 }
 
-// Prefix returns what the stems of all rings for an address begin with, or nothing if they are to be in memory. spool is as in Variable.
-func Prefix(spool, address string) (string, error) {
+// LibraryMode is that of a named directory which a library has had to make. The sticky bit tells a drainer that it may share it.
+const LibraryMode = 0o700 | fs.ModeSticky
+
+// Prefixes returns what the stems of the rings for an address begin with, or nothing if they are to be in memory. spool is as in Variable.
+// The first is for a new ring. Any other has the rings that were made while that directory was not to be had.
+func Prefixes(spool, address string) ([]string, error) {
 	name := fmt.Sprintf("%08x.", crc32.ChecksumIEEE([]byte(address)))
 	if spool == Off {
-		return "", nil
+		return nil, nil
 	}
 	if spool != "" {
-		if err := os.MkdirAll(spool, 0o700); err != nil {
-			return "", err
+		if err := errors.Join(os.MkdirAll(filepath.Dir(filepath.Clean(spool)), 0o755), os.MkdirAll(spool, LibraryMode)); err != nil {
+			return nil, err
 		}
-		return spool + "/" + name, nil
+		return []string{spool + "/" + name}, nil
 	}
 	host, port, _ := net.SplitHostPort(address)
-	switch directory := PortDirectory(port); {
-	case directory == "":
-		return "", nil
-	case isDirectory(SystemDirectory):
-		return SystemDirectory + "/" + name, nil
-	case IsLoopback(host) && isDirectory(directory):
-		return directory + "/" + name, nil
-	default:
-		return directory + "." + name, nil
+	directory := PortDirectory(port)
+	if directory == "" {
+		return nil, nil
 	}
+	bare := directory + "." + name
+	if info, err := os.Lstat(SystemDirectory); err == nil && info.IsDir() {
+		return []string{SystemDirectory + "/" + name, bare}, nil
+	}
+	if info, err := os.Lstat(directory); err == nil && info.IsDir() && IsLoopback(host) && isTrusted(info, port) {
+		return []string{directory + "/" + name, bare}, nil
+	}
+	return []string{bare}, nil
 }
 
 // IsLoopback reports whether a URL's host is surely this machine.
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
-
-func isDirectory(path string) bool {
-	info, err := os.Lstat(path)
-	return err == nil && info.IsDir()
-}
 
 // Boot names this process's monotonic clock by its boot, and by the offsets of its time namespace. It is empty if that is unknown.
 func Boot() string {
@@ -86,15 +89,19 @@ func Boot() string {
 	return strings.TrimSpace(string(id) + string(offsets))
 }
 
-// Lead returns how far the clock that a Boot names is ahead of this process's, if both are of one boot.
-func Lead(boot string) (lead time.Duration, known bool) {
+// Lead returns how far the clock that a Boot names is ahead of another, unless they are known to be of different boots.
+// No tmpfs outlasts a boot, so a clock with no id, as under systemd's ProcSubset=pid, is of the boot of whoever has its file.
+func Lead(boot, other string) (lead time.Duration, known bool) {
 	id, offset := parseBoot(boot)
-	ownID, ownOffset := parseBoot(Boot())
-	return offset - ownOffset, id != "" && id == ownID
+	otherID, otherOffset := parseBoot(other)
+	return offset - otherOffset, id == otherID || id == "" || otherID == ""
 }
 
 func parseBoot(boot string) (id string, offset time.Duration) {
 	id, offsets, _ := strings.Cut(boot, "\n")
+	if strings.Contains(id, " ") {
+		id, offsets = "", boot
+	}
 	var clock string // whose name is a number on Linux 5.6
 	var seconds, nanoseconds int64
 	_, _ = fmt.Sscan(offsets, &clock, &seconds, &nanoseconds) // with no offsets, both stay 0
@@ -104,7 +111,7 @@ func parseBoot(boot string) (id string, offset time.Duration) {
 // Remove deletes a ring's files.
 func Remove(stem string) error {
 	var all error
-	for _, suffix := range [...]string{RingSuffix, NewSuffix, SocketSuffix} {
+	for _, suffix := range [...]string{RingSuffix, NewSuffix, BindSuffix, SocketSuffix} {
 		if err := os.Remove(stem + suffix); !errors.Is(err, fs.ErrNotExist) {
 			all = errors.Join(all, err)
 		}

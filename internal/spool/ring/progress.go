@@ -26,8 +26,8 @@ type Progress struct {
 	Horizon uint64
 	// Filtered says that a drainer has put some of the ring's keys in a drop filter.
 	Filtered bool
-	// Lossy says that a drainer has passed over records that it could not read.
-	Lossy bool
+	// Losses counts the places before Free at which records were missing. It goes from 255 to 1.
+	Losses uint8
 }
 
 func (p *Progress) numbers() [13]*uint64 {
@@ -46,9 +46,7 @@ func (p *Progress) Encode() (b [ProgressBytes]byte) {
 	if p.Filtered {
 		b[8*len(numbers)] = 1
 	}
-	if p.Lossy {
-		b[8*len(numbers)+1] = 1
-	}
+	b[8*len(numbers)+1] = p.Losses
 	binary.LittleEndian.PutUint32(b[ProgressBytes-4:], crc32.ChecksumIEEE(b[:ProgressBytes-4]))
 	return b
 }
@@ -62,7 +60,7 @@ func ParseProgress(b []byte) (p Progress, ok bool) {
 	for i, n := range numbers {
 		*n = binary.LittleEndian.Uint64(b[8*i:])
 	}
-	p.Filtered, p.Lossy = b[8*len(numbers)] != 0, b[8*len(numbers)+1] != 0
+	p.Filtered, p.Losses = b[8*len(numbers)] != 0, b[8*len(numbers)+1]
 	return p, max(p.Free, p.Settled) <= p.Read && max(p.Read, p.Horizon) <= maxPosition
 }
 

@@ -17,8 +17,6 @@ import (
 // NoLimit lets a record go in however full the ring is.
 const NoLimit = math.MaxInt64
 
-const mendEvery = 250 * time.Millisecond
-
 // Writer appends to a ring that has a drainer in the same process. It is safe for concurrent use.
 type Writer struct {
 	salt       uint32
@@ -28,18 +26,23 @@ type Writer struct {
 	hasFresh   atomic.Bool
 	preparing  atomic.Bool
 	prepare    *time.Timer // runs Prepare on a goroutine of its own
-	mendAt     atomic.Int64
 	lent       atomic.Bool
-	mending    sync.Mutex // guards the socket, and comes before mu
 
-	mu       spin.Mutex
-	files    *files // nil if the ring is all in memory
-	blocks   []block
-	first    uint64   // the number of blocks[0]
-	spare    [][]byte // slots of the file that hold no block, the oldest first
-	unused   []byte   // the same for memory
-	inMemory int      // of the blocks
-	closed   bool
+	mending     sync.RWMutex // keeps the files and the place of each block. It comes before mu, and no append takes it.
+	home        home
+	progress    Progress // the last, for a new file
+	hasProgress bool
+
+	mu         spin.Mutex
+	files      *files // nil if the ring is all in memory
+	blocks     []block
+	first      uint64   // the number of blocks[0]
+	spare      [][]byte // slots of the file that hold no block, the oldest first
+	unused     []byte   // the same for memory
+	inMemory   int      // of the blocks
+	apart      apart
+	unreported []byte // as in the header
+	closed     bool
 }
 
 type block struct {
@@ -50,22 +53,20 @@ type block struct {
 // NewWriter makes a ring at a stem. If that is empty, or there is an error, the ring is in memory and works all the same.
 // The files grow to about size bytes at most.
 func NewWriter(id Identity, stem string, size int) (*Writer, error) {
-	return NewLender(id, stem, size, func(*net.UnixConn) {})
+	return NewLender(id, func() (string, error) { return stem, nil }, size, func(*net.UnixConn) {})
 }
 
-// NewLender is NewWriter, and has each connection to the socket of a ring with an address served on a goroutine of its own.
-func NewLender(id Identity, stem string, size int, serve func(*net.UnixConn)) (w *Writer, err error) {
-	w = &Writer{salt: id.Salt, blocks: make([]block, 0, 16)}
-	if stem != "" {
-		w.files, err = createFiles(&id, stem, size/blockBytes+2, serve)
+// NewLender is NewWriter for a stem that may change. It has each connection to the socket of a ring with an address served on a goroutine of its own.
+func NewLender(id Identity, stem func() (string, error), size int, serve func(*net.UnixConn)) (*Writer, error) {
+	w := &Writer{salt: id.Salt, blocks: make([]block, 0, 16), home: home{id: id, stem: stem, slots: size/blockBytes + 2, lineTo: serve}}
+	if id.OwnDrainer && id.Address == "" {
+		w.home.offered = make(chan net.Conn)
 	}
+	err := w.makeFiles()
 	w.prepare = time.AfterFunc(math.MaxInt64, w.Prepare)
 	w.Prepare()
 	return w, err
 }
-
-// InFile reports whether the ring has a file.
-func (w *Writer) InFile() bool { return w.files != nil }
 
 // AllInFile reports whether another process can read every record.
 func (w *Writer) AllInFile() bool {
@@ -75,26 +76,7 @@ func (w *Writer) AllInFile() bool {
 }
 
 // Callers gives the connections to the socket of a ring that has a drainer of its own and no address. It is nil for any other.
-func (w *Writer) Callers() <-chan net.Conn {
-	if w.files == nil {
-		return nil
-	}
-	return w.files.offered
-}
-
-// Mend makes the ring's socket anew if something has deleted it. It looks once in mendEvery at most.
-func (w *Writer) Mend() {
-	now := int64(Now())
-	if w.files == nil || now < w.mendAt.Load() {
-		return
-	}
-	w.mendAt.Store(now + int64(mendEvery))
-	w.mending.Lock()
-	defer w.mending.Unlock()
-	if !w.closed {
-		w.files.mend()
-	}
-}
+func (w *Writer) Callers() <-chan net.Conn { return w.home.offered }
 
 // Tail is where the next record will begin.
 func (w *Writer) Tail() uint64 { return w.tail.Load() }
@@ -106,23 +88,42 @@ func (w *Writer) Used() uint64 {
 }
 
 // Append adds a record whose payload is in two parts, unless more than limit bytes would then be in use, or the ring is closed.
+// The records from AppendApart don't count.
 func (w *Writer) Append(limit uint64, kind clientproto.Kind, payload, more []byte) bool {
-	var head [Overhead - prefixBytes]byte
+	head := headOf(kind)
+	return w.appendBody(limit, false, head[:], payload, more)
+}
+
+// AppendApart is Append for a record that has a room of its own, of which limit is the size.
+func (w *Writer) AppendApart(limit uint64, kind clientproto.Kind, payload []byte) bool {
+	head := headOf(kind)
+	return w.appendBody(limit, true, head[:], payload, nil)
+}
+
+func headOf(kind clientproto.Kind) (head [Overhead - prefixBytes]byte) {
 	binary.LittleEndian.PutUint64(head[:], uint64(Now().Microseconds()))
 	head[8] = byte(kind)
-	return w.appendBody(limit, head[:], payload, more)
+	return head
 }
 
 // AppendAgain adds a body from Record.AppendMoved.
-func (w *Writer) AppendAgain(body []byte) { w.appendBody(NoLimit, body, nil, nil) }
+func (w *Writer) AppendAgain(body []byte) { w.appendBody(NoLimit, false, body, nil, nil) }
 
-func (w *Writer) appendBody(limit uint64, a, b, c []byte) bool {
+func (w *Writer) appendBody(limit uint64, apart bool, a, b, c []byte) bool {
 	length := len(a) + len(b) + len(c)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	at := w.tail.Load()
+	at, free := w.tail.Load(), w.free.Load()
 	end := at + prefixBytes + uint64(length)
-	if end-w.free.Load() > limit || w.closed {
+	switch {
+	case w.closed:
+		return false
+	case apart:
+		if w.apart.from(free)+end-at > limit {
+			return false
+		}
+		w.apart.add(at, end)
+	case end-free > limit && end-free-w.apart.from(free) > limit:
 		return false
 	}
 	for (w.first+uint64(len(w.blocks)))*blockBytes < end {
@@ -207,7 +208,7 @@ func (w *Writer) Prepare() {
 	w.mu.Lock()
 	due := w.lacksSlot()
 	w.mu.Unlock()
-	if !due || w.files != nil && w.growAhead() {
+	if !due || w.growAhead() {
 		return
 	}
 	unused := make([]byte, slotBytes)
@@ -220,7 +221,7 @@ func (w *Writer) Prepare() {
 func (w *Writer) growAhead() bool {
 	w.growing.Lock()
 	defer w.growing.Unlock()
-	if !w.hasFresh.Load() {
+	if !w.hasFresh.Load() && w.files != nil {
 		w.fresh = w.files.grow()
 		w.hasFresh.Store(w.fresh != nil)
 	}
@@ -233,6 +234,8 @@ func (w *Writer) Read(p []byte, at uint64) int {
 	if at >= tail {
 		return 0
 	}
+	w.mending.RLock()
+	defer w.mending.RUnlock()
 	w.mu.Lock()
 	whole := w.bytesAt(at, tail)
 	w.mu.Unlock()
@@ -255,7 +258,9 @@ func (w *Writer) Stored() (Progress, bool) {
 
 // SetProgress stores the drainer's progress, and takes back the blocks that are free.
 func (w *Writer) SetProgress(p *Progress) {
-	if w.files != nil {
+	w.mending.RLock()
+	defer w.mending.RUnlock()
+	if w.progress, w.hasProgress = *p, true; w.files != nil {
 		b := p.Encode()
 		at := drainedAt // the two places take turns, so that a kill tears only one
 		if w.files.turn = !w.files.turn; w.files.turn || w.lent.Load() {
@@ -285,7 +290,7 @@ func (w *Writer) SetUnreported(entities []string) {
 	list := appendUnreported(nil, entities)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.files != nil && !w.closed {
+	if w.unreported = list; w.files != nil && !w.closed {
 		copy(w.files.mapped[unreportedAt+1:], list[1:])
 		w.files.mapped[unreportedAt] = list[0]
 	}
@@ -295,6 +300,9 @@ func (w *Writer) SetUnreported(entities []string) {
 func (w *Writer) Close(settled uint64) {
 	w.mending.Lock()
 	defer w.mending.Unlock()
+	if settled < w.tail.Load() && !w.closed && w.lacksFile() {
+		_ = w.makeFiles() // or else the cluster reports the loss
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.growing.Lock()

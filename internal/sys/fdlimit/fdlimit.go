@@ -36,6 +36,12 @@ func OfProcess() Shares {
 	return Shares{Limit: n, Lasting: Ceiling(n / 2), Callers: Ceiling(n/2 + n/8), Peers: Ceiling(n - n/4), Tables: n / 8}
 }
 
+// ForRings returns the present limit, the ceiling of a ring that stays open, and that of one that is open for a turn.
+func ForRings() (limit, lasting, brief int) {
+	s := OfProcess()
+	return s.Limit, int(s.Lasting), int(s.Peers)
+}
+
 // Ceiling is the first descriptor that a kind of connection may not have. The zero value allows all.
 type Ceiling int
 

@@ -74,7 +74,7 @@ func (n *Node) serveLine(w http.ResponseWriter) {
 	}
 	n.mu.Unlock()
 	if err == nil {
-		n.pumps.ServeLine(context.Background(), conn.Conn, conn.Reader, n.Itself())
+		n.pumps.ServeLine(context.Background(), conn, n.Itself())
 	}
 }
 

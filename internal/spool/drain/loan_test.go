@@ -1,0 +1,88 @@
+package drain
+
+import (
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/alarm"
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/spool/ring"
+)
+
+// lender is a calm ring with a borrower, and a drainer that the test steps.
+type lender struct {
+	Ring
+	*Drainer
+	writer *ring.Writer
+	cursor ring.Cursor
+	stored ring.Progress
+	loans  int
+	onLend func()
+}
+
+type lendersRing struct{ *lender }
+
+func (l lendersRing) Look() Clock                           { return Clock{Now: ring.Now(), Known: true} }
+func (l lendersRing) Next() (ring.Record, bool)             { return l.cursor.Next(l.writer) }
+func (l lendersRing) Remains() *Remains                     { return nil }
+func (l lendersRing) Progressed()                           {}
+func (l lendersRing) Ready() bool                           { return true }
+func (l lendersRing) Recall(uint64)                         {}
+func (l lendersRing) Stored() (ring.Progress, uint64, bool) { return l.stored, l.writer.Tail(), true }
+
+func (l lendersRing) Lend() {
+	l.loans++
+	l.onLend()
+}
+
+func newLender(t *testing.T) *lender {
+	t.Parallel()
+	l, id := &lender{onLend: func() {}}, ring.Identity{Process: "shop", Buffer: 32 << 20, Window: 256, GiveUp: time.Hour}
+	l.writer, _ = ring.NewWriter(id, "", 0)
+	l.Drainer = New(lendersRing{l}, Config{Identity: id, Borrower: lendersRing{l}})
+	l.started = l.started.Add(-time.Minute)
+	l.beat.Set(limits.Beat, 0)
+	l.pace.onBeat.Store(true)
+	l.pace.chime.Store(alarm.New(func() {}))
+	t.Cleanup(l.pace.chime.Load().Close)
+	return l
+}
+
+func (l *lender) emit() {
+	l.writer.Append(ring.NoLimit, clientproto.Events, clientproto.AppendEvent(nil, &event.Event{Entity: "parcel", Key: "P", Type: "paid", ID: event.ID{Source: "s", Seq: 1}}), nil)
+}
+
+func TestAskingForTheProgressAsALoanBeginsDamagesNothing(t *testing.T) {
+	l := newLender(t)
+	l.emit()
+	l.onLend = func() { // the borrower is quick, and the program calls Stats
+		l.stored = ring.Progress{Free: l.writer.Tail(), Settled: l.writer.Tail(), Read: l.writer.Tail()}
+		l.Progress()
+	}
+	if !l.beginLoan(l.now()) || l.problem != nil {
+		t.Errorf("the loan has not begun, or with the problem %v", l.problem)
+	}
+}
+
+func TestOneSlowMomentMakesNoLenderWaitLong(t *testing.T) {
+	l := newLender(t)
+	l.answerTimes.add(8 * time.Second)
+	if !l.lends(true, true) {
+		t.Fatal("the ring is not lent")
+	}
+	l.emit()
+	if l.watch(1, 0); l.loan.marks[0].due > l.now()+limits.ClientSilence {
+		t.Errorf("the borrower has %v to answer", l.loan.marks[0].due-l.now())
+	}
+}
+
+func TestTheLookThatARollCausesBeginsNoLoan(t *testing.T) {
+	l := newLender(t)
+	l.emit()
+	l.Hurry(l.writer.Tail())
+	if l.lends(true, true); l.loans > 0 || l.loan.calm > 0 {
+		t.Errorf("there were %d loans, and the next is %v away", l.loans, l.loan.calm)
+	}
+}
