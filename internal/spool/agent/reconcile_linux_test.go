@@ -176,6 +176,23 @@ func TestAWriterThatHasItsFileLockedLivesThoughItsSocketRefuses(t *testing.T) {
 	eventually(t, "the ring is delivered", func() bool { return node.Senders()["shop"] && len(node.Events()) == 1 })
 }
 
+// A writer's last block stays in memory until it is full, though its pump has sent all of it.
+func TestARingThatWasReadToItsEndHasLostNothingInMemory(t *testing.T) {
+	t.Parallel()
+	node, dir := streamtest.Start(t, 1), streamtest.Spool(t)
+	w := write(dir, "shop", 0, 1)
+	w.Append(ring.NoLimit, clientproto.Farewell, nil, nil)
+	w.Close(0)
+	file := must(os.OpenFile(dir+"/shop.ring", os.O_WRONLY, 0))
+	must(file.WriteAt([]byte{1}, 17))
+	file.Close()
+	node.Drain(t, dir)
+	eventually(t, "the ring is removed", func() bool { return !exists(dir + "/shop.ring") })
+	if senders := node.Senders(); len(senders) != 1 || !senders["shop"] {
+		t.Errorf("the senders are %v", senders)
+	}
+}
+
 func TestOneDrainerAtATimeHasALineToAWriterWithItsOwn(t *testing.T) {
 	t.Parallel()
 	node, dir := streamtest.Start(t, 1), streamtest.Spool(t)

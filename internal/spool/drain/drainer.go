@@ -149,6 +149,7 @@ type Drainer struct {
 	inherited    []*item // those events
 	unorderedTo  uint64  // the horizon, if there was no room to read so far
 	end          *item   // waits for all others
+	atEnd        bool    // the last record is the writer's end
 	finished     bool    // a node was told so, and no record has come since
 	changed      bool    // items have ended with no answer, and the ring has not been told
 	naming       naming

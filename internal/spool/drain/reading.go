@@ -102,6 +102,7 @@ func (s *Drainer) take(r *ring.Record, now time.Duration, clock Clock) {
 	if r.At != l.read { // a scan has skipped what was damaged, or in memory
 		s.lose(errSkipped)
 	}
+	s.atEnd = r.Kind == clientproto.Farewell || s.atEnd && r.Origin != r.At
 	if s.end != nil { // the writer has gone on
 		s.finish(s.end)
 	}
@@ -168,7 +169,7 @@ func (s *Drainer) takeRemains() {
 	if s.remains = s.ring.Remains(); s.remains == nil {
 		return
 	}
-	if s.remains.Lossy || s.ledger.read < max(s.horizon, s.unorderedTo) {
+	if s.remains.Lossy && !s.atEnd || s.ledger.read < max(s.horizon, s.unorderedTo) {
 		s.lose(errLacking)
 	}
 	if s.end != nil {
