@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -122,7 +123,7 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict, outcome string) {
 
 func describeResolution(p verdict.PackedResolution) string {
 	r := p.Unpack()
-	text := r.As + " at " + time.UnixMilli(r.UnixMilli).Format(time.DateTime)
+	text := cmp.Or(r.As, "reopened") + " at " + time.UnixMilli(r.UnixMilli).Format(time.DateTime)
 	if r.Note != "" {
 		text += ": " + r.Note
 	}

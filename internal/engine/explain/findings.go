@@ -67,7 +67,7 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 		}
 		list = append(list, schema.Finding{
 			Rule: v.Rule, Trigger: v.Trigger, Outcome: v.Outcome.String(), VerdictID: v.ID(), Reason: v.ReasonCode(), Message: v.Message,
-			Settled: v.Settled, Resolution: v.Resolution, Shadow: v.Shadow, Annotations: v.Annotations.Map(),
+			Settled: v.Settled, Resolution: v.Standing(), Shadow: v.Shadow, Annotations: v.Annotations.Map(),
 		})
 	}
 	byName, definitions := map[string]*rules.Rule{}, map[string]string{}

@@ -33,7 +33,13 @@ func (m *Monitor) SetTime(now time.Duration) { m.now = now }
 // generation never becomes ready, because its past is not known. Dropped is only a suspicion,
 // and blocks nothing: the client that dropped an event holds back its own later ones.
 func (m *Monitor) Mark(reason verdict.Reason, message string) {
-	m.mark(reason, message)
+	m.repeatMark(reason, message)
+	m.KeepMarked(reason, message)
+}
+
+// KeepMarked is Mark for a cause that is no news to a monitor which has its "*" verdict.
+func (m *Monitor) KeepMarked(reason verdict.Reason, message string) {
+	m.keepMarked(reason, message)
 	switch reason {
 	case verdict.StateLost:
 		m.raise(forgetful)
@@ -55,9 +61,27 @@ func (m *Monitor) BlameOverflow() {
 }
 
 func (m *Monitor) mark(reason verdict.Reason, message string) {
-	if m.flags&marked == 0 && m.rules.Name != event.NotesEntity {
+	m.repeatMark(reason, message)
+	m.keepMarked(reason, message)
+}
+
+// repeatMark tells the home of a new cause. One such verdict stands for all until they are drained.
+func (m *Monitor) repeatMark(reason verdict.Reason, message string) {
+	if m.flags&marked != 0 && m.setting == InFormat7 && !m.out.marked {
+		m.giveMark(reason, message)
+	}
+}
+
+func (m *Monitor) giveMark(reason verdict.Reason, message string) {
+	if m.out.marked = true; m.rules.Name != event.NotesEntity {
 		m.out.Resume(message)
 		m.give(nil, event.ID{}, verdict.Inconclusive, reason)
+	}
+}
+
+func (m *Monitor) keepMarked(reason verdict.Reason, message string) {
+	if m.flags&marked == 0 {
+		m.giveMark(reason, message)
 	}
 	m.raise(marked)
 	m.noteCause(reason) // even the first, since the key may still show the mark of a state that it has lost
@@ -158,11 +182,18 @@ func (m *Monitor) hasDrops() bool { return len(m.waiting.missing) > 0 || m.flags
 // noteLoss is due for each rule whose terms the current event may match, once that is judged. It concerns those that look
 // for matches among all of the key's events, where no trigger would show that one is missing.
 func (m *Monitor) noteLoss(rule *rules.Rule) {
-	if rule.Kind != rules.Never && !m.tracks(rule) || rule.Shadow && m.flags&marked != 0 || m.isMarkedFor(rule) {
+	if rule.Kind != rules.Never && !m.tracks(rule) || m.flags&marked != 0 && (rule.Shadow || m.hasFreshCause()) || m.decided.Has(rule.Index) {
 		return
 	}
-	if reason, lost := m.loss(); lost {
-		m.markFor(rule, reason, "the key lacks some earlier events, so a match of rule "+wording.Clip(rule.Name)+" with event "+wording.Name(m.current.id)+" may go unseen")
+	reason, lost := m.loss()
+	if !lost {
+		return
+	}
+	message := "the key lacks some earlier events, so a match of rule " + wording.Clip(rule.Name) + " with event " + wording.Name(m.current.id) + " may go unseen"
+	if rule.Shadow {
+		m.markFor(rule, reason, message)
+	} else {
+		m.keepMarked(reason, message)
 	}
 }
 
@@ -174,6 +205,6 @@ func (m *Monitor) noteLostRules() {
 	if m.flags&stranded != 0 || m.flags&pared == 0 && slices.ContainsFunc(m.current.roles(), func(role *rules.Role) bool {
 		return m.withdrawn.Has(role.Rule.Index) && !role.Rule.Shadow && !m.rules.Withdrawn(role.Rule)
 	}) {
-		m.mark(verdict.NoStart, "event "+wording.Name(m.current.id)+" is not checked by a rule that this key could not take")
+		m.keepMarked(verdict.NoStart, "event "+wording.Name(m.current.id)+" is not checked by a rule that this key could not take")
 	}
 }

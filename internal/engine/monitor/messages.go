@@ -21,10 +21,11 @@ type outbox struct {
 	judged *rules.Role
 	bytes  int  // about what the verdicts take when they are stored
 	asks   bool // the open questions are due
+	marked bool // a "*" verdict is among the verdicts
 }
 
 func (o *outbox) discard() {
-	o.verdicts, o.bytes, o.asks = o.verdicts[:0], 0, false
+	o.verdicts, o.bytes, o.asks, o.marked = o.verdicts[:0], 0, false, false
 	o.Discard()
 }
 

@@ -35,7 +35,10 @@ const (
 	InFormat5
 	// InFormat6 is one in which 13add524 may. A key takes over no debt there.
 	InFormat6
+	// InCluster judges as a cluster does today.
 	InCluster
+	// InFormat7 also gives its "*" verdict again for each new cause. Its home publishes none of those, but reopens the first.
+	InFormat7
 )
 
 // RunIn holds until the next Load, which sets InFile.

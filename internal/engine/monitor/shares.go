@@ -83,7 +83,7 @@ func (m *Monitor) markFor(rule *rules.Rule, reason verdict.Reason, message strin
 
 // isMarkedFor reports whether markFor would say nothing new.
 func (m *Monitor) isMarkedFor(rule *rules.Rule) bool {
-	return m.flags&marked != 0 && m.hasFreshCause() && !rule.Shadow || m.decided.Has(rule.Index)
+	return m.flags&marked != 0 && m.hasFreshCause() && !rule.Shadow && m.setting != InFormat7 || m.decided.Has(rule.Index)
 }
 
 // doubt has markFor called for a rule, unless its instance with no trigger is decided soon.

@@ -56,6 +56,8 @@ type Filter struct {
 	Shadow       bool // the verdicts of rules on trial too
 	// Open picks only those with no resolution, and Resolved only those with one. Neither goes with the outcome satisfied.
 	Open, Resolved bool
+	// Reopened picks only those that are open again, since that time in Unix milliseconds or a later one.
+	Reopened int64
 
 	Set string
 	// Labels must all be among the verdict's labels, and Record among its recorded attributes.
@@ -91,11 +93,13 @@ func (f *Filter) Overlaps(oldest, newest int64) bool {
 func (f *Filter) Matches(v *verdict.Verdict) bool {
 	facets := FacetsOf(v)
 	return f.Admits(&facets) && f.Overlaps(v.UnixMilli, v.UnixMilli) && (f.Record == "" || hasMembers(v.Finding.Unpack().Record, f.Record)) &&
-		(!f.Open || v.Open()) && (!f.Resolved || v.Resolution != "")
+		(!f.Open || v.Open()) && (!f.Resolved || v.Resolved()) && (f.Reopened == 0 || v.Reopened() && v.Resolution.Unpack().UnixMilli >= f.Reopened)
 }
 
 // ReadsVerdicts reports whether facets and times are not enough to tell what the filter picks. It then picks no satisfied verdict.
-func (f *Filter) ReadsVerdicts() bool { return f.Record != "" || f.Open || f.Resolved }
+func (f *Filter) ReadsVerdicts() bool {
+	return f.Record != "" || f.Open || f.Resolved || f.Reopened != 0
+}
 
 // hasMembers reports whether a JSON object, which may be "", has all that is wanted. A boolean counts as its text, and a number as any that has its value.
 func hasMembers(object string, wanted verdict.Labels) bool {
@@ -111,8 +115,8 @@ func hasMembers(object string, wanted verdict.Labels) bool {
 	return true
 }
 
-// These are in the byte of a filter's outcomes.
-const openBit, resolvedBit = 0x80, 0x40
+// These are in the byte of a filter's outcomes. Format 7 added the last, which says that a time ends the filter.
+const openBit, resolvedBit, reopenedBit = 0x80, 0x40, 0x20
 
 // Append encodes the filter.
 func (f *Filter) Append(b []byte) []byte {
@@ -126,8 +130,14 @@ func (f *Filter) Append(b []byte) []byte {
 	if f.Resolved {
 		outcomes |= resolvedBit
 	}
+	if f.Reopened != 0 {
+		outcomes |= reopenedBit
+	}
 	b = codec.Uint(codec.Uint(codec.Bool(append(b, outcomes), f.Shadow), f.Reasons), f.Causes)
-	return codec.Uint(codec.Uint(b, f.Since), f.Until)
+	if b = codec.Uint(codec.Uint(b, f.Since), f.Until); f.Reopened != 0 {
+		b = codec.Uint(b, f.Reopened)
+	}
+	return b
 }
 
 // ReadFilter reads what Append wrote. It does not alias the input.
@@ -136,6 +146,9 @@ func ReadFilter(r *codec.Reader) Filter {
 		Entity: r.Text(), Rule: r.Text(), Set: r.Text(), Step: r.Text(), Link: r.Text(), Service: r.Text(),
 		Labels: verdict.Labels(r.Text()), Record: verdict.Labels(r.Text()), Outcomes: verdict.Outcomes(r.Byte()), Shadow: r.Bool(),
 		Reasons: r.Uint(), Causes: r.Uint(), Since: int64(r.Uint()), Until: int64(r.Uint()),
+	}
+	if f.Outcomes&reopenedBit != 0 {
+		f.Reopened = int64(r.Uint())
 	}
 	f.Open, f.Resolved, f.Outcomes = f.Outcomes&openBit != 0, f.Outcomes&resolvedBit != 0, f.Outcomes&verdict.AllOutcomes
 	return f

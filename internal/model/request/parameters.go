@@ -15,7 +15,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// FilterParameters are those that ParseFilter reads, and RepeatedParameters those of them that may be given several times.
+// FilterParameters are those that ParseFilter reads, but for "reopened", which only a search takes, and RepeatedParameters those of them that may be given several times.
 var (
 	FilterParameters   = []string{"cause", "entity", "label", "link", "open", "outcome", "reason", "record", "resolved", "rule", "service", "set", "shadow", "since", "step", "until"}
 	RepeatedParameters = []string{"cause", "label", "outcome", "reason", "record"}
@@ -35,6 +35,7 @@ func ParseFilter(query url.Values, now time.Time) (f Filter, err error) {
 	f.Reasons, f.Causes = bitsIn(&p, "reason", verdict.ParseReason), bitsIn(&p, "cause", verdict.ParseCause)
 	f.Labels, f.Record = p.pairs("label"), p.pairs("record")
 	f.Since, f.Until = p.time("since", now), p.time("until", now)
+	f.Reopened = p.time("reopened", now)
 	f.Shadow, f.Open, f.Resolved = p.flag("shadow"), p.flag("open"), p.flag("resolved")
 	if f.Open || f.Resolved {
 		if f.Outcomes &^= 1 << verdict.Satisfied; f.Outcomes == 0 || f.Open == f.Resolved {
@@ -67,7 +68,7 @@ func (f *Filter) Parameters() url.Values {
 			query.Set(name, value)
 		}
 	}
-	for name, at := range map[string]int64{"since": f.Since, "until": f.Until} {
+	for name, at := range map[string]int64{"since": f.Since, "until": f.Until, "reopened": f.Reopened} {
 		if at != 0 {
 			query.Set(name, time.UnixMilli(at).UTC().Format(time.RFC3339Nano))
 		}

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -83,8 +84,10 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 	if v.UnixMilli != 0 {
 		b = append(AppendTime(append(b, `,"time":"`...), v.UnixMilli), '"')
 	}
-	if v.Resolution != "" {
+	if v.Resolved() {
 		b = v.Resolution.appendJSON(append(b, `,"resolution":`...))
+	} else if v.Reopened() {
+		b = v.Resolution.appendJSON(append(b, `,"reopened":`...))
 	}
 	return append(b, '}')
 }
@@ -119,6 +122,7 @@ type JSON struct {
 	RulesVersion uint64            `json:"rules_version"`
 	Time         string            `json:"time"`
 	Resolution   PackedResolution  `json:"resolution"`
+	Reopened     PackedResolution  `json:"reopened"`
 }
 
 // Into replaces a verdict. Only the outcome must be there.
@@ -129,7 +133,7 @@ func (in *JSON) Into(v *Verdict) (err error) {
 	*v = Verdict{
 		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger, Expiry: in.Expiry},
 		Message: in.Message, Finding: in.Pack(), Labels: LabelsOf(in.Labels), RulesVersion: in.RulesVersion,
-		Annotations: LabelsOf(in.Annotations), Set: in.Set, Shadow: in.Shadow, Settled: in.Settled, Resolution: in.Resolution,
+		Annotations: LabelsOf(in.Annotations), Set: in.Set, Shadow: in.Shadow, Settled: in.Settled, Resolution: cmp.Or(in.Resolution, in.Reopened),
 	}
 	if in.Reason != "" {
 		v.SetReasonCode(in.Reason)

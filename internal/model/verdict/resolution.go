@@ -23,6 +23,7 @@ const MaxNoteBytes = 500
 var ways = []string{"fixed", "accepted", "false-alarm"}
 
 // Resolution says that a verdict has been dealt with. It is stored beside the verdict, and is no part of it.
+// One with no As is a reopening: a new cause has undone the resolution of a "*" verdict, and Note says which. Format 7 added those.
 type Resolution struct {
 	As, Note  string
 	UnixMilli int64         // by its home's clock
@@ -75,10 +76,13 @@ func (p PackedResolution) Then(next PackedResolution) PackedResolution {
 
 func (p PackedResolution) appendJSON(b []byte) []byte {
 	r := p.Unpack()
-	if b = event.AppendString(append(b, `{"as":`...), r.As); r.Note != "" {
-		b = event.AppendString(append(b, `,"note":`...), r.Note)
+	if b = append(b, '{'); r.As != "" {
+		b = append(event.AppendString(append(b, `"as":`...), r.As), ',')
 	}
-	return append(AppendTime(append(b, `,"time":"`...), r.UnixMilli), `"}`...)
+	if r.Note != "" {
+		b = append(event.AppendString(append(b, `"note":`...), r.Note), ',')
+	}
+	return append(AppendTime(append(b, `"time":"`...), r.UnixMilli), `"}`...)
 }
 
 // MarshalJSON gives what users see of the resolution.
@@ -98,7 +102,21 @@ func (p *PackedResolution) UnmarshalJSON(data []byte) error {
 }
 
 // Open reports whether the verdict is neither satisfied nor resolved.
-func (v *Verdict) Open() bool { return v.Outcome != Satisfied && v.Resolution == "" }
+func (v *Verdict) Open() bool { return v.Outcome != Satisfied && !v.Resolved() }
+
+// Resolved reports whether the verdict has a resolution that stands.
+func (v *Verdict) Resolved() bool { return v.Resolution != "" && v.Resolution.Unpack().As != "" }
+
+// Reopened reports whether it has had one that a new cause has undone.
+func (v *Verdict) Reopened() bool { return v.Resolution != "" && !v.Resolved() }
+
+// Standing returns the resolution that stands, or "".
+func (v *Verdict) Standing() PackedResolution {
+	if v.Reopened() {
+		return ""
+	}
+	return v.Resolution
+}
 
 // Bare returns the part of a verdict that never changes.
 func (v Verdict) Bare() Verdict {

@@ -22,7 +22,7 @@ func (e *Env) MonitorSetting() monitor.Setting {
 	case e.View.Format < cluster.SeventhFormat:
 		return monitor.InFormat6
 	}
-	return monitor.InCluster
+	return monitor.InFormat7
 }
 
 // CallRoll has everyone asked for their events, if a monitor has a doubt that waits for those.

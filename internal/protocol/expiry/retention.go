@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -44,13 +45,25 @@ const leastResolved = 30 * time.Second
 // That keeps it for as long as an idle key. A rule on trial keeps nothing. Both times are longer for a reader that has yet to get
 // the newest batch that would go with it.
 func (x *Expiry) OutlastsRetention(b *replica.Batch, newest uint64) bool {
-	timeouts := x.env.View.TimeoutsOfKey(b.Key)
-	within := func(since, keep time.Duration) bool { return x.env.Now-since-keep <= x.HeldFor(newest, keep) }
-	if stamp, _ := peerproto.StampOf(b.Verdicts); !within(stamp.At, timeouts.RetainIdle) || x.env.OpenExpires != nil && *x.env.OpenExpires {
+	return Outlasts(x.env, b, func(keep time.Duration) time.Duration { return x.HeldFor(newest, keep) })
+}
+
+// Outlasts is OutlastsRetention for a batch that readers keep for so much longer. heldFor is nil if none can.
+func Outlasts(e *env.Env, b *replica.Batch, heldFor func(keep time.Duration) time.Duration) bool {
+	timeouts := e.View.TimeoutsOfKey(b.Key)
+	within := func(since, keep time.Duration) bool {
+		return e.Now-since <= keep || heldFor != nil && e.Now-since-keep <= heldFor(keep)
+	}
+	if e.OpenExpires != nil && *e.OpenExpires {
 		return false
 	}
+	stamp, _ := peerproto.StampOf(b.Verdicts)
 	for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-		if v.Outcome != verdict.Satisfied && !v.Shadow && (v.Open() || within(v.Resolution.Unpack().At, max(timeouts.Retain, leastResolved))) {
+		opened := stamp.At
+		if v.Reopened() {
+			opened = max(opened, v.Resolution.Unpack().At)
+		}
+		if v.Outcome != verdict.Satisfied && !v.Shadow && within(opened, timeouts.RetainIdle) && (v.Open() || within(v.Resolution.Unpack().At, max(timeouts.Retain, leastResolved))) {
 			return true
 		}
 	}

@@ -94,16 +94,6 @@ func (r *Replica) Filters() []*Filter {
 	return r.filters.list
 }
 
-// InheritsFilter reports whether the tail adds to a filter.
-func (r *Replica) InheritsFilter() bool {
-	for i := range r.TailLen() {
-		if r.Entry(i).Op == Drops {
-			return true
-		}
-	}
-	return false
-}
-
 // addDrops applies a Drops entry.
 func (r *Replica) addDrops(index uint64, encoded []byte) {
 	in := codec.NewReader(encoded)

@@ -215,3 +215,13 @@ func keyOf(encoded []byte) string {
 	r := codec.NewReader(encoded[1:])
 	return r.View()
 }
+
+// TailHas reports whether an entry of a kind has yet to be applied.
+func (r *Replica) TailHas(op Op) bool {
+	for i := range r.TailLen() {
+		if r.Entry(i).Op == op {
+			return true
+		}
+	}
+	return false
+}

@@ -59,15 +59,35 @@ func (s *Set) expireSome(a *replica.Aside, cursor *string) (more bool) {
 		a.Empty()
 	}
 	for budget := asideStepsPerTick; !monitors.Empty(); {
+		if budget <= 0 {
+			return true
+		}
 		key, rec := monitors.Pop()
 		last := rec.Touched
 		if rec.Deadline != 0 {
 			last = max(rec.Deadline, last+s.env.View.LongestWait())
 		}
-		if s.env.Now-last > expiry.Retention(s.env.View, key, &rec) && !a.Erase(key, &budget) {
-			return true
+		if s.env.Now-last > expiry.Retention(s.env.View, key, &rec) {
+			kept, read := s.keepsOpen(a, key, &rec)
+			if !kept && !a.Erase(key, &budget) {
+				return true
+			}
+			budget -= read
 		}
 		*cursor = key + "\x00"
 	}
 	return more
+}
+
+// keepsOpen reports whether a monitor that is past its retention may have a verdict that outlasts that. It takes one whose
+// verdicts are too many to read for such a monitor, which is then kept as long as an idle key. It counts the batches that it reads.
+func (s *Set) keepsOpen(a *replica.Aside, key string, rec *replica.Record) (kept bool, read int) {
+	if s.env.Now-rec.Touched > s.env.View.TimeoutsOfKey(key).RetainIdle {
+		return false, 0
+	}
+	for index := rec.LastVerdict; index != 0 && !kept; read++ {
+		b := a.Batch(index)
+		index, kept = b.Previous, read == asideStepsPerTick || expiry.Outlasts(s.env, &b, nil)
+	}
+	return kept, read
 }

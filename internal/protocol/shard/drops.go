@@ -50,7 +50,7 @@ func (h *home) lacksKeys(f *replica.Filter) bool {
 
 // knowsSuspects reports whether suspects has all keys of a monitor's entity whose drops were acknowledged.
 func (h *home) knowsSuspects(name string) bool {
-	if !h.log.AppliedInherited() && h.replica.InheritsFilter() {
+	if !h.log.AppliedInherited() && h.replica.TailHas(replica.Drops) {
 		return false
 	}
 	entity, _ := cluster.SplitKey(name)
@@ -80,6 +80,9 @@ func (h *home) takeDrops(a asker, r dropfilter.Report) {
 		}
 	}
 	h.changeFilter(replica.Drops, r.Append(nil))
+	if h.env.View.Format >= cluster.SeventhFormat {
+		h.suspicion.news.add(r.Name, reports{r.Parts, r.All || r.Form != dropfilter.Split, max(h.env.Now, 1)})
+	}
 	h.finishErrand(a, nil)
 }
 

@@ -32,6 +32,9 @@ func (h *home) beginFinding(a asker, m *peerproto.Survey) {
 	if len(h.finders) == mostFinders || h.isFinding(a) || !h.mayShow(h.replica.LastVerdict) {
 		return
 	}
+	if m.Filter.Reopened > h.reopenedBy() { // which spares a forwarder's search the reading of every mark
+		m.Filter.Outcomes = 0
+	}
 	f := &finder{asker: a, askedAt: h.env.Now, Finder: h.catalog.Find(m)}
 	h.finders, h.set.chores.pending = append(h.finders, f), true
 }

@@ -164,6 +164,9 @@ func (s *Set) readGiven() {
 	if s.ticks%trimTicks == 0 {
 		sets.trim()
 	}
+	for _, h := range s.awakeHomes {
+		h.seekMarks()
+	}
 	for len(sets.reading) > 0 && s.givenBudget > 0 {
 		g := sets.reading[0]
 		switch st := s.seats[g.shard]; {
@@ -206,6 +209,9 @@ func mayRepeat(c *peerproto.Commit, old *replica.Record) bool {
 
 // mayWrite reports whether the home knows enough of a monitor's earlier verdicts to write a commit.
 func (h *home) mayWrite(c *peerproto.Commit, old *replica.Record) bool {
+	if _, found := h.newCauseIn(c, old); found && !h.knowsMark(c.Key, old) {
+		return false
+	}
 	return !mayRepeat(c, old) || h.givenOf(c.Key, old.LastVerdict).unread == 0
 }
 

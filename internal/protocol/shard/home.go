@@ -56,6 +56,7 @@ type home struct {
 
 	offersEndAt time.Duration // see awaitsOffers
 	suspicion   suspicion
+	markPlaces  markPlaces
 }
 
 func (st *seat) openHome() {
@@ -69,6 +70,7 @@ func (st *seat) openHome() {
 	h.enterHistory()
 	h.catalog = catalog.New(&h.leader, h.env, h.Shard, s.budget(&s.findBudget))
 	h.replica.Filters() // or a walk would have them read in the middle of its own scan
+	h.doubtWalks()
 	h.openPieceCheck()
 }
 

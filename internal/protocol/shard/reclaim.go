@@ -3,12 +3,14 @@ package shard
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/expiry"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -60,12 +62,13 @@ func (h *home) reclaim(s *peerproto.Stray) (ok bool) {
 	if h.reclaimResolutions(s); h.replica.Latest(s.Key).Version == s.Version {
 		return true
 	}
-	if expired, ok := h.hasExpired(s.Key, stray, s.Deadline); expired || !ok {
+	expired, ok := h.hasExpired(s.Key, stray, s.Deadline)
+	if !ok || expired && !h.outlastsRetention(s) {
 		return ok
 	}
 	if tombstone := h.replica.Tombstone(s.Key); s.Touched < h.expiry().EndOf(s.Key, tombstone) { // or else the key has been used afresh there
 		s.Batches = h.withoutJudged(s.Key, s.Batches, &tombstone)
-		if len(s.Batches) == 0 && tombstone.Marked {
+		if len(s.Batches) == 0 && tombstone.Marked || expired && !h.outlastsRetention(s) {
 			return true // the key has had all its verdicts
 		}
 	}
@@ -84,10 +87,15 @@ func (h *home) reclaim(s *peerproto.Stray) (ok bool) {
 			}
 		}
 	}
-	if rec.Flags&peerproto.Expired == 0 && !isMarkedForGood(&rec.Header) && !h.markStray(s.Key, &rec) {
+	if rec.Flags&peerproto.Expired == 0 && !showsItsLoss(&rec.Header) && !h.markStray(s.Key, &rec) {
 		return false
 	}
 	return (len(s.Batches) == 0 || h.reclaimVerdicts(s.Key, s.Batches)) && (len(s.State) == 0 || h.reclaimState(s, stray))
+}
+
+// showsItsLoss reports whether a stray is no news to a monitor that knows of the last reset. The mark of one that has had a cut expires.
+func showsItsLoss(header *replica.Header) bool {
+	return header.Flags&peerproto.Reborn != 0 && header.Eras == 0
 }
 
 // reclaimState has a marked monitor go on from a stray's state, if it has had no event of its own. It fails while rules are on their way.
@@ -175,6 +183,13 @@ func (h *home) hasExpired(key string, stray replica.Record, deadline time.Durati
 		stray.Touched = max(deadline, stray.Touched+wait)
 	}
 	return h.expiry().PastRetention(key, &stray) || h.env.Now-stray.Touched > h.env.View.TimeoutsOfKey(key).Retain && h.remembersExpiry(key), true
+}
+
+// outlastsRetention reports whether a stray has a verdict for which the shard would have kept its monitor.
+func (h *home) outlastsRetention(s *peerproto.Stray) bool {
+	return slices.ContainsFunc(s.Batches, func(verdicts []byte) bool {
+		return expiry.Outlasts(h.env, &replica.Batch{Key: s.Key, Verdicts: verdicts}, nil)
+	})
 }
 
 // longestWait is how long after a stray's last event a deadline can still give it a verdict. It fails while its rules compile.

@@ -20,6 +20,8 @@ const (
 	reviewedKey = "V"
 	// walkedKey is there while no monitor is owed a mark by the drop filters.
 	walkedKey = "f"
+	// reopenedKey has a time after which no verdict has been reopened. Format 7 added it.
+	reopenedKey = "U"
 )
 
 func (h *home) editCatalog(edits replica.Edits) {

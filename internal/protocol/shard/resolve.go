@@ -61,12 +61,12 @@ func (h *home) resolveLate(c *peerproto.Commit, rec *replica.Record, answered []
 	h.resolveInChain(rec.LastVerdict, byInstance, verdict.Overdue)
 }
 
-// reclaimResolutions takes those of a returning disk, where they are the later ones.
+// reclaimResolutions takes those of a returning disk, where they are the later ones. The reset is a new cause for each "*" verdict.
 func (h *home) reclaimResolutions(s *peerproto.Stray) {
 	for _, batch := range s.Batches {
 		byInstance := map[verdict.Instance]verdict.PackedResolution{}
 		for v := range peerproto.Verdicts(s.Key, batch) {
-			if v.Resolution != "" {
+			if v.Resolution != "" && v.Rule != verdict.Monitor {
 				byInstance[v.Instance] = v.Resolution
 			}
 		}

@@ -21,6 +21,9 @@ type suspicion struct {
 	walked map[dropfilter.Name]contents // as each was when a round began that left no mark owing
 	round  *round
 
+	news       newDrops
+	unwalkedAt time.Duration // when the home opened, if its predecessor may have had some
+
 	rests     time.Duration // after the last round
 	restUntil time.Duration
 
@@ -45,6 +48,7 @@ const (
 // round has a walk for each entity whose filters were due as it began. It is finished whatever comes, or a steady overflow would starve its end.
 type round struct {
 	filters  map[dropfilter.Name]dueFilter
+	news     newDrops
 	entities []string // the first is being walked; "" stands for all
 	cursor   string
 	names    *nameWalk // if set, it takes the place of those walks
@@ -81,6 +85,7 @@ func (h *home) walkSuspects() {
 		}
 	}
 	if s.round == nil {
+		h.inheritDrops()
 		s.round = h.newRound()
 	}
 	switch r := s.round; {
@@ -133,7 +138,7 @@ func (h *home) mayOweMarks() {
 
 // beforeWriting is due before a monitor's entry.
 func (h *home) beforeWriting(key string, header *replica.Header) {
-	if !h.log.AppliedInherited() && h.recall() == inherited && h.replica.InheritsFilter() || h.unmarkedSuspect(key, header) {
+	if !h.log.AppliedInherited() && h.recall() == inherited && h.replica.TailHas(replica.Drops) || h.unmarkedSuspect(key, header) {
 		h.mayOweMarks()
 	}
 }
@@ -144,11 +149,15 @@ func (h *home) newRound() (r *round) {
 	for _, f := range h.replica.Filters() {
 		was, walked := h.suspicion.walked[f.Name]
 		last := h.hasOutlived(f)
-		if h.lacksKeys(f) || walked && was == h.contentsOf(f) && !last {
+		news, isNews := h.suspicion.news[f.Name]
+		if h.lacksKeys(f) || walked && was == h.contentsOf(f) && !last && !isNews {
 			continue
 		}
 		if r == nil {
 			r = &round{filters: map[dropfilter.Name]dueFilter{}, after: h.replica.End()}
+		}
+		if delete(h.suspicion.news, f.Name); isNews {
+			r.news.add(f.Name, news)
 		}
 		endsUnwalked = endsUnwalked || last && (!walked || was != h.contentsOf(f))
 		r.filters[f.Name] = dueFilter{h.contentsOf(f), last}
@@ -170,7 +179,7 @@ func (h *home) markSuspects(r *round) {
 	}
 	var owed []string
 	r.cursor = h.set.budget(&h.set.sweepBudget).Scan(h.replica.Monitors(max(prefix, r.cursor)), 1, func(key string, rec *replica.Record) bool {
-		if h.unmarkedSuspect(key, &rec.Header) {
+		if h.unmarkedSuspect(key, &rec.Header) || h.isNewSuspect(r, key, &rec.Header) {
 			owed = append(owed, own(key))
 		}
 		return len(owed) < marksPerWalk && strings.HasPrefix(key, prefix)
@@ -191,6 +200,7 @@ func (h *home) markSuspects(r *round) {
 }
 
 func (h *home) markSuspect(r *round, key string) {
+	h.reopenSuspect(r, key)
 	h.resolveDoubt(key)
 	rec := h.replica.Latest(key)
 	r.after, r.owing = h.replica.End(), r.owing || rec.Version != 0 && h.unmarkedSuspect(key, &rec.Header)
@@ -202,6 +212,9 @@ func (h *home) endRound(r *round) {
 	s.rest(r.took, len(h.set.homes), h.env.Now)
 	if r.owing {
 		s.restUntil = max(s.restUntil, h.env.Now+tendEvery)
+		for name, news := range r.news {
+			s.news.add(name, news)
+		}
 		return
 	}
 	before, settled := s.walked, h.filtersSettled()
@@ -209,7 +222,7 @@ func (h *home) endRound(r *round) {
 	for _, f := range h.replica.Filters() {
 		if due, ok := r.filters[f.Name]; ok {
 			s.walked[f.Name] = due.contents
-			if due.last && due.contents == h.contentsOf(f) && settled && h.hasOutlived(f) {
+			if _, isNews := s.news[f.Name]; !isNews && due.last && due.contents == h.contentsOf(f) && settled && h.hasOutlived(f) {
 				h.changeFilter(replica.EndDrops, f.Name.Append(nil))
 			}
 		} else if was, ok := before[f.Name]; ok {

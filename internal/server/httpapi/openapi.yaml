@@ -183,6 +183,7 @@ paths:
         - {$ref: "#/components/parameters/Resolved"}
         - {$ref: "#/components/parameters/Shadow"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: reopened, in: query, description: "Only the `*` verdicts that were opened again at this time or later, which is written like `since`.", schema: {type: string}}
         - {name: page, in: query, description: The `next` of the page before., schema: {type: string}}
       responses:
         "200":
@@ -942,6 +943,11 @@ components:
         rules_version: {type: integer, description: The latest version that the monitor had taken. Verdicts stored in format 1 have none.}
         time: {type: string, format: date-time, description: "When it was committed, by one node's clock, for display. Verdicts stored in format 1 have none."}
         resolution: {$ref: "#/components/schemas/Resolution"}
+        reopened:
+          type: object
+          description: It takes the place of the resolution of a `*` verdict once a new cause has come, which the note names.
+          required: [note, time]
+          properties: {note: {type: string}, time: {type: string, format: date-time}}
     Resolution:
       type: object
       description: What has become of a verdict. It is no part of the verdict, and may come or change later.

@@ -15,7 +15,7 @@ import (
 var parameters = map[string][]string{
 	verdictsPath:            withFilter("after", "follow", "part"),
 	holdPath:                withFilter("after", "part"),
-	searchPath:              withFilter("limit", "page"),
+	searchPath:              withFilter("limit", "page", "reopened"),
 	summaryPath:             withFilter("group_by", "limit", "minutes"),
 	newestPath:              {"entity", "limit", "outcome", "rule", "shadow"},
 	"/v1/drop-filters/end":  {"id"},

@@ -56,6 +56,8 @@ func (s *Server) asFinding(answer func(*http.Request, request.Filter) (any, erro
 			return nil, notReady(standing)
 		} else if filter.Resolved && standing.View.Format < cluster.SixthFormat {
 			filter.Outcomes = 0 // nothing is resolved yet, and a home of the last release would ignore that part of the filter
+		} else if filter.Reopened != 0 && standing.View.Format < cluster.SeventhFormat {
+			filter.Outcomes, filter.Reopened = 0, 0 // likewise
 		}
 		defer s.finding.Add(-1)
 		if s.finding.Add(1) > maxFinding {

@@ -13,6 +13,7 @@ interface Resolution {
 
 interface Verdict {
   resolution?: Resolution;
+  reopened?: Omit<Resolution, "as">;
   id: string;
   time?: string;
   rule: string;

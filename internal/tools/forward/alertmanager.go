@@ -19,7 +19,7 @@ const (
 	alertsPath = "/api/v2/alerts"
 	alertBatch = 64
 
-	idLabel, timeAnnotation, resolvedAnnotation = "verdict_id", "verdict_time", "verdict_resolved"
+	idLabel, timeAnnotation, resolvedAnnotation, reopenedAnnotation = "verdict_id", "verdict_time", "verdict_resolved", "verdict_reopened"
 )
 
 type alertmanager struct {
@@ -76,7 +76,9 @@ func (a *alertmanager) alertOf(v *verdict.Verdict, start, end time.Time) alert {
 		annotations["message"] = v.Message
 	}
 	annotations[timeAnnotation] = time.UnixMilli(v.UnixMilli).UTC().Format(time.RFC3339)
-	delete(annotations, resolvedAnnotation)
+	if delete(annotations, resolvedAnnotation); v.Reopened() {
+		annotations[reopenedAnnotation] = v.Resolution.Unpack().Note
+	}
 	return alert{Labels: labels, Annotations: annotations, GeneratorURL: annotations["explanation"], StartsAt: start, EndsAt: end}
 }
 
@@ -90,12 +92,16 @@ func (a *alertmanager) Deliver(ctx context.Context, verdicts []verdict.Verdict) 
 	end := now.Add(a.alertFor)
 	var alerts []alert
 	for i := range verdicts {
-		if v := &verdicts[i]; v.Resolution == "" {
+		if v := &verdicts[i]; !v.Resolved() {
 			alerts = append(alerts, a.alertOf(v, now, end))
 		}
 	}
 	if len(alerts) == 0 {
 		return nil
+	}
+	if slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Reopened() }) { // a reminder may be about to end its earlier alert again
+		a.reminding.Lock()
+		defer a.reminding.Unlock()
 	}
 	return a.raise(ctx, alerts...)
 }

@@ -96,12 +96,20 @@ func (f *firingAlerts) change(next func(raised) (raised, bool)) (changed []raise
 	return changed, f.rewrite()
 }
 
-// list returns the alerts that are kept.
+// list returns the alerts that are kept, but for those whose verdicts have later ones.
 func (f *firingAlerts) list() []raised {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.keep()
-	return slices.Clone(f.alerts)
+	var latest []raised
+	seen := map[string]bool{}
+	for _, r := range slices.Backward(f.alerts) {
+		if r.id == "" || !seen[r.id] {
+			latest, seen[r.id] = append(latest, r), true
+		}
+	}
+	slices.Reverse(latest)
+	return latest
 }
 
 // keep adds alerts in memory, and forgets the old ones.

@@ -91,17 +91,23 @@ func Run(ctx context.Context, c Config) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
-	if receiver, ok := c.Receiver.(forgetful); ok {
+	every := cmp.Or(c.remindEvery, remindInterval)
+	receiver, forgets := c.Receiver.(forgetful)
+	if forgets {
 		if err := receiver.KeepIn(c.CursorFile + ".firing"); err != nil {
 			return err
 		}
-		every := cmp.Or(c.remindEvery, remindInterval)
 		background.Go(func() { c.repeat(ctx, every, "reminder failed", func() error { return receiver.Remind(ctx) }) })
-		background.Go(func() {
-			c.repeat(ctx, every/endsPerReminder, "resolved alerts not ended", func() error { return receiver.EndResolved(ctx, c.Cluster) })
-		})
 	}
-
+	reopened := reopeningsBeside(c.CursorFile)
+	background.Go(func() { // in turn, or an old resolution could end the alert that a reopening has raised
+		c.repeat(ctx, every/endsPerReminder, "resolutions not followed", func() (err error) {
+			if forgets {
+				err = receiver.EndResolved(ctx, c.Cluster)
+			}
+			return errors.Join(err, c.deliverReopened(ctx, reopened))
+		})
+	})
 	background.Go(func() { c.retryRefused(ctx) })
 
 	var loss error

@@ -88,7 +88,7 @@ func retryAfter(header string) time.Duration {
 
 type webhook struct{ endpoint }
 
-// NewWebhook posts each verdict's JSON by itself, with its id in the header Idempotency-Key. It leaves out any resolution, so a repeat has the same body.
+// NewWebhook posts each verdict's JSON by itself, with its deliveryKey in the header Idempotency-Key. It leaves out any resolution, so a repeat has the same body.
 func NewWebhook(address, authorization string) (Receiver, error) {
 	e, err := newEndpoint(address, authorization)
 	return webhook{e}, err
@@ -97,5 +97,9 @@ func NewWebhook(address, authorization string) (Receiver, error) {
 func (webhook) BatchSize() int { return 1 }
 
 func (w webhook) Deliver(ctx context.Context, verdicts []verdict.Verdict) error {
-	return w.post(ctx, verdict.AppendJSON(nil, new(verdicts[0].Bare())), verdicts[0].ID())
+	v := verdicts[0]
+	if v.Resolved() {
+		v = v.Bare()
+	}
+	return w.post(ctx, verdict.AppendJSON(nil, &v), deliveryKey(&v))
 }

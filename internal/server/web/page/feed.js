@@ -163,7 +163,7 @@ function verdictRow(v) {
       v.services && html("b", {}, `${v.services.join(" -> ")}: `),
       quiet(v.message),
       ...Object.entries(v.record ?? {}).map(([name, value]) => html("code", {}, ` ${name}=${value}`)),
-      resolutionNote(v.resolution),
+      resolutionNote(v.resolution ?? (v.reopened && { ...v.reopened, as: "reopened" })),
     ),
   );
 }
