@@ -7,7 +7,9 @@ import (
 
 // Adopt gives what is known of each rule to its heir. The past is then good only for being encoded.
 func (p *Past) Adopt(a *rules.Succession) {
-	p.renumberShares(a)
+	if p.renumberShares(a); len(p.standIns)+len(p.losses)+len(p.doubted) == 0 { // as on any key that has had no cut
+		return
+	}
 	terms, standIns, losses := map[int]int{}, map[member]search.StandIn{}, make([][]loss, 2*len(a.New.Rules))
 	doubted := make([]doubts, len(a.New.Rules))
 	for i, heir := range a.Heirs {

@@ -52,7 +52,7 @@ func (m *Monitor) Adopt(next *rules.Entity, lastFold time.Duration) Adoption {
 	if next == nil {
 		next = &rules.Entity{}
 	}
-	a, result := adoption{Monitor: m, Succession: next.Succeed(m.rules, m.legacy()), lastFold: lastFold}, Adopted
+	a, result := adoption{Monitor: m, Succession: m.succession(next), lastFold: lastFold}, Adopted
 	switch {
 	case !a.part():
 		result = Parting
@@ -66,23 +66,6 @@ func (m *Monitor) Adopt(next *rules.Entity, lastFold time.Duration) Adoption {
 		return Interrupted
 	}
 	return result
-}
-
-func (m *Monitor) legacy() rules.Legacy {
-	var held bitset.Set
-	for _, f := range m.history.facts {
-		held.Add(int(f.typ))
-	}
-	for i := range m.waiting.present() {
-		if typ, _ := m.readWaiter(i); typ != nil {
-			held.Add(typ.Index)
-		}
-	}
-	return rules.Legacy{
-		Withdrawn: m.isWithdrawn, Late: m.isLate, Holds: func(t *rules.Type) bool { return held.Has(t.Index) },
-		Unaware: m.isUnaware, MissesTriggers: m.mayMissTriggers,
-		Thinned: m.old.Steps() > 1, Abridged: m.flags&abridged != 0, Adopted: m.flags&adopted != 0, Untracked: m.format == untrackedFormat,
-	}
 }
 
 type adoption struct {

@@ -74,9 +74,9 @@ func (s *Succession) donorOf(wanted *Role, typ *Type) *Role {
 	}
 	for _, donor := range typ.Kept.Roles {
 		switch rule := s.Old.Rules[donor.Rule.Index]; {
-		case !donor.readsPast(), s.legacy.Withdrawn(rule), s.legacy.Late(rule):
+		case !donor.readsPast(), s.legacy.Withdrawn.Has(rule.Index), s.legacy.Late.Has(rule.Index):
 		case donor.Term.Any != wanted.Term.Any && s.legacy.Adopted:
-		case !s.legacy.Holds(typ) && (donor.Term.Guard.open() || donor.matchesLike(wanted)): // so there has been no such event
+		case !s.holds(typ) && (donor.Term.Guard.open() || donor.matchesLike(wanted)): // so there has been no such event
 			return donor
 		case !donor.matchesLike(wanted), wanted.readsStamp(), s.doubtsMore(wanted, donor):
 		case s.hasValues(donor, wanted.Term) && donor.copies() >= wanted.copies():
@@ -89,14 +89,14 @@ func (s *Succession) donorOf(wanted *Role, typ *Type) *Role {
 // borrowTriggers lets an Unordered rule notice the events that nothing links to a trigger which its namesake has judged.
 // It reports false if those lack values that it needs for that.
 func (s *Succession) borrowTriggers(was, rule *Rule) (whole bool) {
-	if was == nil || !was.Unordered || !rule.Unordered || s.legacy.Untracked || s.legacy.Withdrawn(was) {
+	if was == nil || !was.Unordered || !rule.Unordered || s.legacy.Untracked || s.legacy.Withdrawn.Has(was.Index) {
 		return true
 	}
 	whole, alike := true, was.givenText() == rule.givenText()
 	for _, donor := range was.When.roles {
 		wanted := rule.When.Role(s.New.Type(donor.Type.Name))
 		switch {
-		case !s.legacy.Holds(donor.Type):
+		case !s.holds(donor.Type):
 		case donor.Type == s.Old.unnamed && !rule.When.Any:
 			s.Standing[rule.Index] |= LostTriggers
 		case wanted != nil:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/bitset"
 )
 
 // Succession says what new rules can take over from a monitor's old ones.
@@ -15,6 +16,8 @@ type Succession struct {
 	Standing []Standing
 
 	legacy      Legacy
+	asked       bitset.Set        // the old types for which it matters whether the monitor holds one
+	continuing  bitset.Set        // the heirs
 	donors      map[*Term][]*Role // the first of an old event's type counts
 	projections map[int]int
 }
@@ -33,11 +36,10 @@ const (
 
 // Legacy says how far a monitor's events can serve other rules than those that kept them.
 type Legacy struct {
-	Withdrawn, Late func(*Rule) bool
-	// Unaware and MissesTriggers say that a rule was on that list of an earlier Unseen.
-	Unaware, MissesTriggers func(*Rule) bool
-	// Holds reports whether the monitor has an event of a type, ready or not.
-	Holds func(*Type) bool
+	// These have indexes of rules. Unaware and MissesTriggers say that one was on that list of an earlier Unseen.
+	Withdrawn, Late, Unaware, MissesTriggers bitset.Set
+	// Holds has those of the types of which the monitor has an event, ready or not.
+	Holds bitset.Set
 	// Thinned says that each rule has kept only what it needs of the old events, and Abridged the same of their values.
 	Thinned, Abridged bool
 	// Adopted says that there were other rules before. An event may then have been kept without the type that it now has.
@@ -46,7 +48,7 @@ type Legacy struct {
 	Untracked bool
 }
 
-// Succeed works out how e follows an old entity on one monitor.
+// Succeed works out how e follows an old entity on one monitor. The result keeps legacy, and never changes.
 func (e *Entity) Succeed(old *Entity, legacy Legacy) *Succession {
 	s := &Succession{
 		Old: old, New: e, Heirs: make([]*Rule, len(old.Rules)), Standing: make([]Standing, len(e.Rules)),
@@ -54,7 +56,7 @@ func (e *Entity) Succeed(old *Entity, legacy Legacy) *Succession {
 	}
 	for _, rule := range e.Rules {
 		was := old.Rule(rule.Name)
-		if was != nil && was.course == rule.course && !legacy.Withdrawn(was) {
+		if was != nil && was.course == rule.course && !legacy.Withdrawn.Has(was.Index) {
 			s.inherit(was, rule)
 		} else if events, triggers := s.borrow(rule), s.borrowTriggers(was, rule); !events || !triggers {
 			if s.Standing[rule.Index] |= Late; s.donors[rule.When] != nil {
@@ -65,8 +67,28 @@ func (e *Entity) Succeed(old *Entity, legacy Legacy) *Succession {
 	return s
 }
 
+func (s *Succession) holds(t *Type) bool {
+	s.asked.Add(t.Index)
+	return s.legacy.Holds.Has(t.Index)
+}
+
+// Fits reports whether Succeed would give the same for another monitor.
+func (s *Succession) Fits(old, next *Entity, other *Legacy) bool {
+	own := &s.legacy
+	for block, asked := range s.asked {
+		if asked&(own.Holds.Word(block)^other.Holds.Word(block)) != 0 {
+			return false
+		}
+	}
+	return s.Old == old && s.New == next &&
+		slices.Equal(own.Withdrawn, other.Withdrawn) && slices.Equal(own.Late, other.Late) &&
+		slices.Equal(own.Unaware, other.Unaware) && slices.Equal(own.MissesTriggers, other.MissesTriggers) &&
+		own.Thinned == other.Thinned && own.Abridged == other.Abridged && own.Adopted == other.Adopted && own.Untracked == other.Untracked
+}
+
 func (s *Succession) inherit(was, rule *Rule) {
 	s.Heirs[was.Index] = rule
+	s.continuing.Add(rule.Index)
 	roles, projections := was.roles(), was.projections()
 	for i, role := range rule.roles() {
 		s.donors[role.Term] = roles[i].Term.roles
@@ -153,11 +175,11 @@ func (s *Succession) donorOfWaiter(wanted *Role, old *Type) *Role {
 	}
 	for _, donor := range old.Roles {
 		switch rule := s.Old.Rules[donor.Rule.Index]; {
-		case s.legacy.Withdrawn(rule), wanted.readsStamp() && !donor.readsStamp():
+		case s.legacy.Withdrawn.Has(rule.Index), wanted.readsStamp() && !donor.readsStamp():
 		case wanted.Rule.Waits() && (!rule.Waits() || donor.Rule != rule): // so the event may lack its time
 		case wanted.Use == AsTrigger && donor.Use != AsTrigger && wanted.Rule.Waits():
-		case donor.Use == AsTrigger && (s.legacy.MissesTriggers(rule) || wanted.Use != AsTrigger && s.legacy.Adopted):
-		case donor.Use != AsTrigger && (s.legacy.Unaware(rule) || s.legacy.Late(rule)):
+		case donor.Use == AsTrigger && (s.legacy.MissesTriggers.Has(rule.Index) || wanted.Use != AsTrigger && s.legacy.Adopted):
+		case donor.Use != AsTrigger && (s.legacy.Unaware.Has(rule.Index) || s.legacy.Late.Has(rule.Index)):
 		case donor.guardsLike(wanted) && s.hasValues(donor, wanted.Term):
 			return donor
 		}
@@ -181,15 +203,12 @@ func (s *Succession) mayHaveType(term *Term, old *Type) bool {
 // still older rules may not be, but then the rules that the type triggers know that they may miss it.
 func (s *Succession) waitersShow(old *Type) bool {
 	return old != nil && (!s.legacy.Adopted || slices.ContainsFunc(old.Roles, func(role *Role) bool {
-		return role.Use == AsTrigger && role.Term.Any == (old == s.Old.unnamed) && !s.legacy.MissesTriggers(s.Old.Rules[role.Rule.Index])
+		return role.Use == AsTrigger && role.Term.Any == (old == s.Old.unnamed) && !s.legacy.MissesTriggers.Has(role.Rule.Index)
 	}))
 }
 
 // Continues reports whether a new rule is the heir of an old one.
-func (s *Succession) Continues(rule *Rule) bool {
-	was := s.Old.Rule(rule.Name)
-	return was != nil && s.Heirs[was.Index] != nil
-}
+func (s *Succession) Continues(rule *Rule) bool { return s.continuing.Has(rule.Index) }
 
 // KeepsValues reports whether an old event's values can be read as they are.
 func (s *Succession) KeepsValues(d Descent) bool {
