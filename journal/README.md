@@ -174,6 +174,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [late-timeouts-of-a-crowded-key](late-timeouts-of-a-crowded-key.md) | Why the timeouts of a key with 300 writers came late. | superseded by [watermarks](watermarks.md) |
 | [ages](ages.md) | Why an event carries its age, and nodes tell each other of no single event. | current |
 | [roll-call](roll-call.md) | How a home knows that every node and sender has been heard. | current |
+| [a-sender-is-never-forgotten](a-sender-is-never-forgotten.md) | How a sender's name outlasts its node, until it has finished or its verdict is stored. | current |
 | [watermarks](watermarks.md) | When a deadline may fire. | current |
 | [deadlines-count-from-stored-arrivals](deadlines-count-from-stored-arrivals.md) | When the deadline of a trigger with a reference begins. | superseded by [ages](ages.md) |
 | [ids-that-read-one-way](ids-that-read-one-way.md) | Why each expiry has a mark of its own. | current |

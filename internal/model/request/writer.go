@@ -12,4 +12,6 @@ type RollStream interface {
 	CallRoll(number uint64)
 	// Spoke reports whether anything has come since the last call.
 	Spoke() bool
+	// Welcome says that one more of the names which it has given is safe. Until all are, it acknowledges nothing.
+	Welcome()
 }

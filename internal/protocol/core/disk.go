@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/watermark"
 )
 
 const (
@@ -29,7 +30,9 @@ const (
 	recordClock        = 40
 	// These two have a hash, and the first a text of the rules. In the table, that follows one byte, under the kind and the hash.
 	recordText, recordNoText = 41, 42
-	recordSenders            = 43 // it needs format 6
+	// From here on there is one for each watermark.Value. The first needs format 6, and the others format 7.
+	recordSenders = 43
+	lastOwnRecord = recordSenders + byte(watermark.Values) - 1
 )
 
 // nodeDisk keeps the node's own values, and notices when the WAL stops making progress.

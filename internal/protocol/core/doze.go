@@ -34,5 +34,5 @@ func (c *Core) rests() bool {
 			return false
 		}
 	}
-	return c.control.Rests() && c.router.Rests() && c.calls.Rests()
+	return c.control.Rests() && c.router.Rests() && c.calls.Rests() && c.env.Watermarks.Deposited()
 }

@@ -1,11 +1,26 @@
 package core
 
-import "rove.example/rove/internal/protocol/control"
+import (
+	"cmp"
 
-// Handover is that of the control group.
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/protocol/control"
+)
+
+// Handover is that of the control group. It waits a little for the heirs to have all senders' names.
 func (c *Core) Handover() control.Handover {
 	c.control.SetStrays(c.strays())
-	return c.control.Handover()
+	h := c.control.Handover()
+	if h.Over && !h.LastNodes && h.Err == nil {
+		c.overAt = cmp.Or(c.overAt, c.now)
+		h.Over = c.now-c.overAt >= limits.DeadlineGrace || c.env.View == nil || c.depositsAll()
+	}
+	return h
+}
+
+func (c *Core) depositsAll() bool {
+	c.meet()
+	return c.env.Watermarks.Bequeathed(c.moment())
 }
 
 // strays is shard.Set.Strays, for all lanes.

@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
@@ -62,6 +63,12 @@ type Gathered struct {
 
 // Long reports whether Decode takes much memory.
 func (g *Gathered) Long() bool { return len(g.portions) > 1 }
+
+// JudgedSince reports whether a key with one verdict got that at a cluster time or later.
+func (g *Gathered) JudgedSince(at time.Duration) bool {
+	stamp, ok := peerproto.StampOf(g.portions[0])
+	return ok && stamp.At >= at
+}
 
 // Decode returns the answer. That may take long, so it is not for the node's loop.
 func (g *Gathered) Decode() request.Monitor {

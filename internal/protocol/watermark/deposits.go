@@ -1,105 +1,200 @@
 package watermark
 
 import (
-	"bytes"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// A machine takes its node's disk along with its rings, so each node deposits its senders' names with its heirs.
-// Those only report the senders that no node finds. They wait for none, since the node itself is awaited.
+// A machine takes its node's disk along with its rings, so each node deposits its roster with its heirs.
+// A new name goes at once, and its stream is welcomed when this disk and an heir's have it. All else waits for the next whole roster.
 
 const (
-	// Names that have changed are sent after depositEvery, and others after renewEvery, since a keeper may have restarted.
+	// A whole roster is sent after depositEvery if it has changed, and otherwise after renewEvery.
 	depositEvery, renewEvery = slowRound, 10 * time.Second
-	// depositFor is how long a keeper holds the names of a working node that has other heirs by now.
-	depositFor = 3 * renewEvery
+	// repeatNamesAfter is how long new names wait for a receipt.
+	repeatNamesAfter = quickRound
 )
 
+// change is a whole roster, or some names that are added to it.
+type change struct {
+	incarnation, version uint64
+	whole                bool
+	lost                 []cluster.Span // a whole one has those of its excused senders
+	entries              []entry
+}
+
+func (c *change) appendHead(b []byte) []byte {
+	return codec.Bool(codec.Uint(codec.Fixed64(b, c.incarnation), c.version), c.whole)
+}
+
+func (c *change) append(b []byte) []byte {
+	return appendEntries(appendSpans(c.appendHead(b), c.lost), c.entries)
+}
+
+func readHead(in *codec.Reader) change {
+	return change{incarnation: in.Fixed64(), version: in.Uint(), whole: in.Bool()}
+}
+
+func readChange(in *codec.Reader) change {
+	c := readHead(in)
+	c.lost, c.entries = readSpans(in), readEntries(in)
+	return c
+}
+
+func begin(on leg) []byte { return []byte{peerproto.KindWatermark, byte(on)} }
+
+// deposits is how far a node's own roster has got.
 type deposits struct {
-	// own is what this node last sent, to whom, and when. lookedAt is when it last compared that.
-	own              []byte
-	keepers          []cluster.NodeID
-	sentAt, lookedAt time.Duration
-	held             map[cluster.NodeID]deposit
+	version uint64 // it counts listings and whole rosters
+	listed  uint64 // that of the last listing
+	// All that was listed through these versions is on this node's disk, and on an heir's.
+	here, there uint64
+	fresh       []*sender // those that may not be
+	unwelcome   []greeting
+	names       sending // the last new names
+
+	heirs    []heir
+	chosenAt time.Duration
+	chosenIn *cluster.View
+	whole    sending
+	edits    uint64 // the roster's, when that was sent
+	empty    bool   // it had no names
 }
 
-type deposit struct {
-	names     []string
-	displaced uint64 // as its node's roster had it
-	at        time.Duration
+type sending struct {
+	version uint64
+	at      time.Duration
 }
 
-// depositNames is due in each tick. A node that has never had a sender with something to lose sends nothing.
-func (n *Node) depositNames(m Moment) {
+type heir struct {
+	id          cluster.NodeID
+	incarnation uint64
+	counts      bool   // its disk does not fail with this one's, or no other's would do better
+	has         uint64 // the version of the last whole roster that reached it
+}
+
+// greeting is a stream whose acknowledgements wait for its name to be safe.
+type greeting struct {
+	stream request.RollStream
+	sender *sender
+}
+
+// list has a sender's entry stored at once.
+func (n *Node) list(s *sender) {
+	d := &n.deposits
+	if n.roster.edits++; s.name == "" {
+		return
+	}
+	if !s.fresh {
+		s.fresh, d.fresh = true, append(d.fresh, s)
+	}
+	d.version++
+	s.listed, d.listed = d.version, d.version
+}
+
+// welcome is due when some names may have become safe.
+func (n *Node) welcome() {
+	d := &n.deposits
+	if view := n.rounds.tree.view; view != nil && view.Format < cluster.SeventhFormat { // no heir could store them
+		d.here, d.there = d.version, d.version
+	}
+	d.fresh = slices.DeleteFunc(d.fresh, func(s *sender) bool {
+		s.fresh = !s.gone && s.listed > min(d.here, d.there)
+		return !s.fresh
+	})
+	d.unwelcome = slices.DeleteFunc(d.unwelcome, func(g greeting) bool {
+		if !g.sender.fresh {
+			g.stream.Welcome()
+		}
+		return !g.sender.fresh
+	})
+}
+
+// Deposited reports whether all names are on other disks too.
+func (n *Node) Deposited() bool { return len(n.deposits.fresh) == 0 }
+
+// Bequeathed is Deposited for a node that is about to stop. That includes the senders of the nodes whose heir it is.
+func (n *Node) Bequeathed(m Moment) bool {
+	n.reviewDeposits(m)
+	return n.Deposited()
+}
+
+// deposit is due in each tick. A node that has never had a sender sends nothing.
+func (n *Node) deposit(m Moment) {
 	d, self := &n.deposits, m.View.Node(m.Self)
-	if m.View.Format < cluster.SixthFormat || m.Now-d.lookedAt < depositEvery || self == nil {
+	if n.welcome(); self == nil || d.version == 0 {
 		return
 	}
-	d.lookedAt = m.Now
-	var names []string
-	for _, s := range n.roster.senders {
-		if s.name != "" && !strings.HasPrefix(s.name, "?") && (!s.excused || len(s.lines) > 0) {
-			names = append(names, s.name)
-		}
+	if m.View != d.chosenIn || m.Now-d.chosenAt >= depositEvery {
+		n.chooseHeirs(m, self)
 	}
-	if len(names) == 0 && d.own == nil {
-		return
+	pace := time.Duration(len(d.fresh) / namesPerTick)
+	if since := m.Now - d.names.at; len(d.fresh) > 0 && since >= pace*time.Millisecond && (d.listed > d.names.version || since >= repeatNamesAfter) {
+		n.depositNames(m, self)
 	}
-	message := codec.AppendList(codec.Fixed64([]byte{peerproto.KindWatermark, byte(toKeeper)}, self.Displaced), names, codec.Bytes[string])
-	keepers := n.heirsOf(m.Self)
-	if bytes.Equal(message, d.own) && slices.Equal(keepers, d.keepers) && m.Now-d.sentAt < renewEvery {
-		return
-	}
-	d.own, d.keepers, d.sentAt = message, keepers, m.Now
-	for _, keeper := range keepers {
-		n.Send(keeper, message)
+	lacks := slices.ContainsFunc(d.heirs, func(h heir) bool { return h.has < d.whole.version })
+	if since := m.Now - d.whole.at; since >= depositEvery && (lacks || d.edits != n.roster.edits || since >= renewEvery && !d.empty) {
+		n.depositWhole(m, self)
 	}
 }
 
-func (n *Node) receiveNames(m Moment, from cluster.NodeID, fields []byte) error {
-	in := codec.NewReader(fields)
-	given := deposit{displaced: in.Fixed64(), names: codec.ReadList(&in, (*codec.Reader).Text), at: m.Now}
-	if in.Err() != nil {
-		return in.Err()
-	}
-	if n.deposits.held == nil {
-		n.deposits.held = map[cluster.NodeID]deposit{}
-	}
-	if earlier := n.deposits.held[from]; earlier.displaced < given.displaced {
-		n.seek(earlier)
-	}
-	n.deposits.held[from] = given
-	return nil
-}
-
-// seekNames is due in each tick. It follows inherit, since a will says more, but a node may leave before that arrives.
-func (n *Node) seekNames(m Moment) {
-	held := n.deposits.held
-	for _, id := range slices.Sorted(maps.Keys(held)) {
-		switch node := m.View.Node(id); {
-		case !node.Working() || node.Displaced > held[id].displaced:
-			n.seek(held[id])
-		case m.Now-held[id].at < depositFor:
-			continue
+func (n *Node) chooseHeirs(m Moment, self *cluster.Node) {
+	d, chosen := &n.deposits, n.heirsOf(m)
+	former, apart := d.heirs, func(id cluster.NodeID) bool { return m.View.Node(id).Zone != self.Zone }
+	d.heirs, d.chosenIn, d.chosenAt = nil, m.View, m.Now
+	for _, id := range chosen {
+		h := heir{id: id, incarnation: m.View.Node(id).Incarnation, counts: apart(id) || !apart(chosen[0])}
+		if i := slices.IndexFunc(former, func(f heir) bool { return f.id == id && f.incarnation == h.incarnation }); i >= 0 {
+			h.has = former[i].has
 		}
-		delete(held, id)
+		d.heirs = append(d.heirs, h)
 	}
 }
 
-// seek has the other nodes asked for some senders, until they are found or given up.
-func (n *Node) seek(d deposit) {
-	r := &n.roster
-	for _, name := range d.names {
-		if _, finished := r.finished.at[keyDigest(name)]; !finished && r.byDigest[keyDigest(name)] == nil {
-			s := r.add(name)
-			s.seen, s.calm, s.excused = d.at, n.standing.hearing, true
+func (n *Node) depositNames(m Moment, self *cluster.Node) {
+	d := &n.deposits
+	c := change{incarnation: self.Incarnation, version: d.version, entries: n.entriesOf(d.fresh, m.View)}
+	if d.listed > d.names.version {
+		n.saveChange(m, m.Self, &c)
+	}
+	if d.names = (sending{c.version, m.Now}); d.listed > d.there {
+		message := c.append(begin(depositing))
+		for _, h := range d.heirs {
+			n.Send(h.id, message)
 		}
+	}
+}
+
+func (n *Node) depositWhole(m Moment, self *cluster.Node) {
+	d := &n.deposits
+	d.version++
+	c := change{incarnation: self.Incarnation, version: d.version, whole: true, lost: n.hearing.lost, entries: n.entriesOf(n.roster.senders, m.View)}
+	d.whole, d.edits, d.empty = sending{c.version, m.Now}, n.roster.edits, len(c.entries) == 0
+	message := c.append(begin(depositing))
+	for _, h := range d.heirs {
+		if !n.claim.owed[h.id] { // it may have names that this node has yet to get back
+			n.Send(h.id, message)
+		}
+	}
+}
+
+// sendReceipt says that a whole roster has come, or that new names are on the disk.
+func (n *Node) sendReceipt(to cluster.NodeID, c *change) { n.Send(to, c.appendHead(begin(receipt))) }
+
+func (n *Node) receiveReceipt(m Moment, from cluster.NodeID, in *codec.Reader) {
+	d, c, self := &n.deposits, readHead(in), m.View.Node(m.Self)
+	i := slices.IndexFunc(d.heirs, func(h heir) bool { return h.id == from })
+	switch {
+	case in.Err() != nil || self == nil || self.Incarnation != c.incarnation || i < 0:
+	case c.whole:
+		d.heirs[i].has = max(d.heirs[i].has, c.version)
+	case d.heirs[i].counts:
+		d.there = max(d.there, c.version)
+		n.welcome()
 	}
 }

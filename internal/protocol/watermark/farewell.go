@@ -21,7 +21,7 @@ func (n *Node) Farewell(m Moment) {
 	n.Speak(w)
 	n.speak(w, m.Now)
 	w.shorten(usualRoom)
-	n.send(w, lastWord, n.heirsOf(m.Self)...)
+	n.send(w, lastWord, n.heirsOf(m)...)
 }
 
 func (r *rounds) keepLastWord(from cluster.NodeID, w *Word) {

@@ -150,10 +150,16 @@ func (h *hearing) take(w *Word, view *cluster.View) {
 		h.nodes = map[cluster.NodeID]heardNode{}
 	}
 	through, bequeathed, pending := never, never, view.Timeouts.Pending
+	for id, was := range h.nodes {
+		if was.counts && !view.Node(id).Working() {
+			bequeathed = min(bequeathed, was.through)
+		}
+	}
 	for i := range view.Nodes {
 		n := &view.Nodes[i]
 		was := h.nodes[n.ID]
-		is := heardNode{through: was.through, spoke: was.spoke, left: n.State == cluster.Left}
+		// It may be an heir, whose earlier words say nothing of the senders that it has now.
+		is := heardNode{through: min(was.through, bequeathed), spoke: was.spoke, left: n.State == cluster.Left}
 		if w.has(n.ID) {
 			is.through, is.spoke = max(is.through, w.roll.heard), max(is.spoke, w.round)
 		}
@@ -167,19 +173,12 @@ func (h *hearing) take(w *Word, view *cluster.View) {
 		if is.counts = n.Working() || w.round < until; is.counts {
 			through = min(through, is.through)
 		}
-		if is.counts && is.left {
-			bequeathed = min(bequeathed, is.through)
-		}
 		if was.counts && !is.counts && !is.left {
 			h.lose(was.through, min(until, w.round), pending)
 		}
 		h.nodes[n.ID] = is
 	}
 	for id, was := range h.nodes {
-		if was.through > bequeathed { // it may be an heir, whose earlier words say nothing of the senders that it has now
-			was.through = bequeathed
-			h.nodes[id] = was
-		}
 		if len(h.nodes) > len(view.Nodes) && view.Node(id) == nil {
 			if delete(h.nodes, id); was.counts && !was.left {
 				h.lose(was.through, w.round, pending)

@@ -5,12 +5,12 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 )
 
-// A node answers for each sender that has named itself there, until that has finished, has answered another node, or is given up.
+// A node answers for each sender that has named itself there, until that has finished, is safe at another node, or is given up (giveup.go).
+// See journal/a-sender-is-never-forgotten.md.
 // Words name only the senders that their nodes can't reach, so they cost nothing while all is well.
 //
 // Silence counts against a sender only while it could have been heard: there are results of rounds, and nodes take streams.
@@ -20,8 +20,8 @@ const (
 	rollEvery = slowRound - quickRound
 	// missingAfter is how long a sender may be silent after a roll, before the other nodes are asked for it.
 	missingAfter = time.Second
-	// A node remembers up to maxFinished senders that have finished, for finishedFor. Their former nodes may be away meanwhile.
-	maxFinished, finishedFor = 1 << 16, time.Hour
+	// longestEcho is how long after it was spoken a word may still join a round.
+	longestEcho = longestGap + slowRound
 )
 
 // sender is a store of events, such as a ring. One of an earlier release has no name, and only one stream.
@@ -34,10 +34,19 @@ type sender struct {
 	// seen is when it last showed life, and calm the standing's hearing when it last did so or owed nothing.
 	seen, calm time.Duration
 	sought     time.Duration // when another node asked for it, or 0
-	vouchedIn  time.Duration // the last round in which this node said that it has it
+	vouchedAt  time.Duration // when this node, or one that it has it from, may last have said that it has it
 	excused    bool          // nobody waits for it here, until it shows life again
 	confirming bool          // see storeAnswered
 	left       bool          // it has no name, and has ended its stream on purpose
+	gone       bool          // it is forgotten, and waits to be swept
+
+	listed uint64 // the version of the deposits that has its entry
+	fresh  bool   // that is not on two disks yet
+	// heirOf is the node for which alone it is awaited here, or 0.
+	heirOf    cluster.NodeID
+	givenUpAt time.Duration // when this process excused it with a lost span, or 0
+	// inquired says that an inquiry is under way, and checked that one has been answered since it last had a stream.
+	inquired, checked bool
 }
 
 // line is one of a sender's streams.
@@ -53,9 +62,6 @@ func (s *sender) owes() bool {
 
 // roster is the senders that a node answers for. Its methods run while no lane does.
 type roster struct {
-	// displaced is what the view said of this node when the roster was last whole.
-	displaced uint64
-
 	senders  []*sender
 	byDigest map[uint64]*sender
 	byStream map[request.RollStream]*sender
@@ -64,25 +70,11 @@ type roster struct {
 	shut     time.Duration // the standing's hearing when all nodes last refused streams
 	found    []*sender
 	finished finished
-	changed  bool                      // since SavedSenders
-	wills    map[cluster.NodeID][]byte // the rosters of nodes that are leaving
-	willAt   time.Duration             // when this node last sent its own
-}
+	edits    uint64 // counts the changes to its entries
+	unswept  int
 
-// finished has digests, the oldest first, and when each finished.
-type finished struct {
-	order []uint64
-	at    map[uint64]time.Duration
-}
-
-func (f *finished) add(digest uint64, now time.Duration) {
-	if f.at == nil {
-		f.at = map[uint64]time.Duration{}
-	}
-	f.order, f.at[digest] = append(f.order, digest), now
-	for ; len(f.order) > maxFinished || now-f.at[f.order[0]] > finishedFor; f.order = f.order[1:] {
-		delete(f.at, f.order[0])
-	}
+	absent    []absent // as of the last result
+	inquiries int
 }
 
 func (r *roster) add(name string) *sender {
@@ -91,40 +83,60 @@ func (r *roster) add(name string) *sender {
 	}
 	s := &sender{name: name, digest: keyDigest(name), heard: r.exempt}
 	if r.senders = append(r.senders, s); name != "" {
-		r.byDigest[s.digest], r.changed = s, true
+		r.byDigest[s.digest] = s
 	}
 	return s
 }
 
 func (r *roster) forget(s *sender) {
+	if s.gone {
+		return
+	}
 	for _, l := range s.lines {
 		delete(r.byStream, l.stream)
 	}
-	delete(r.byDigest, s.digest)
-	r.senders, r.changed = slices.DeleteFunc(r.senders, func(other *sender) bool { return other == s }), r.changed || s.name != ""
+	if s.gone, r.unswept = true, r.unswept+1; s.name != "" {
+		delete(r.byDigest, s.digest)
+		r.edits++
+	}
+}
+
+// sweep is due before any walk over the senders.
+func (r *roster) sweep() {
+	if r.unswept > 0 {
+		r.senders, r.unswept = slices.DeleteFunc(r.senders, func(s *sender) bool { return s.gone }), 0
+	}
 }
 
 // showsLife has a sender count again.
 func (n *Node) showsLife(s *sender, now time.Duration) {
 	if s.excused {
-		s.excused, s.heard, n.roster.changed = false, max(s.heard, n.roster.exempt), true
+		s.excused, s.givenUpAt, s.heard = false, 0, max(s.heard, n.roster.exempt)
+		n.list(s)
 	}
-	s.seen, s.calm = now, n.standing.hearing
+	s.seen, s.calm, s.heirOf, s.checked = now, n.standing.hearing, 0, false
 }
 
 // SenderOpened says that a stream has given a name, or is of an earlier release if that is "". A stream has one name at a time.
+// It gets a welcome for each.
 func (n *Node) SenderOpened(name string, stream request.RollStream, now time.Duration) {
-	r := &n.roster
+	r, d := &n.roster, &n.deposits
 	n.SenderClosed(stream, false, now)
 	s := r.byDigest[keyDigest(name)]
 	if s == nil {
 		s = r.add(name)
 	}
 	if strings.HasPrefix(name, "?") { // a ring that has finished may still reach a node as a repeat, whose drainer need not say so again
-		delete(r.finished.at, s.digest)
+		r.finished.undo(s.digest)
 	}
 	s.lines, r.byStream[stream] = append(s.lines, line{stream: stream}), s
-	n.showsLife(s, now)
+	if n.showsLife(s, now); name == "" {
+		return
+	}
+	n.list(s)
+	if d.unwelcome = append(d.unwelcome, greeting{stream, s}); n.rounds.tree.view != nil && n.rounds.tree.view.Format < cluster.SeventhFormat {
+		n.welcome()
+	}
 }
 
 // SenderHeard takes a stream's answer to a roll.
@@ -140,7 +152,7 @@ func (n *Node) SenderHeard(stream request.RollStream, number uint64, now time.Du
 		s.lines[i].owes = false
 	}
 	n.storeAnswered(s, through)
-	if s.heard = max(s.heard, through); s.sought != 0 && through >= s.sought.Truncate(time.Millisecond) {
+	if s.heard = max(s.heard, through); s.sought != 0 && through >= s.sought.Truncate(time.Millisecond) && !s.fresh {
 		s.sought, n.roster.found = 0, append(n.roster.found, s)
 	}
 }
@@ -152,6 +164,9 @@ func (n *Node) SenderClosed(stream request.RollStream, meant bool, now time.Dura
 		s.lines = slices.DeleteFunc(s.lines, func(l line) bool { return l.stream == stream })
 		if s.left, s.calm = meant && s.name == "", n.standing.hearing; !s.excused {
 			s.seen = now
+		}
+		if s.name != "" {
+			n.roster.edits++
 		}
 	}
 }
@@ -172,13 +187,10 @@ func (n *Node) isMissing(s *sender) bool {
 // speakForSenders adds this node's roll to its word.
 func (n *Node) speakForSenders(w *Word, m Moment) {
 	r := &n.roster
-	if self := m.View.Node(m.Self); self != nil && self.Displaced != r.displaced { // the disk that it had knew other senders
-		r.displaced, r.changed = self.Displaced, true
-		pending := m.View.Timeouts.Pending
-		n.hearing.lose(0, m.Now, pending)
-		n.hearing.lose(m.Now, m.Now+pending, pending) // they may be cut off, and would have been awaited for so long
+	w.roll = roll{heard: min(m.Now, n.reviewDeposits(m)), wanted: n.hearing.wanted, lost: n.hearing.lost}
+	if r.sweep(); !n.claim.over {
+		w.roll.heard = 0
 	}
-	w.roll = roll{heard: m.Now, wanted: n.hearing.wanted, lost: n.hearing.lost}
 	n.speakForStores(&w.roll, m.View)
 	for _, s := range r.senders {
 		if !s.excused {
@@ -191,7 +203,9 @@ func (n *Node) speakForSenders(w *Word, m Moment) {
 		}
 	}
 	for _, s := range r.found {
-		w.roll.found, s.vouchedIn = append(w.roll.found, s.digest), w.round
+		if !s.gone || r.finished.has(s.digest) {
+			w.roll.found, s.vouchedAt = append(w.roll.found, s.digest), m.Now
+		}
 	}
 	r.exempt, r.found = max(r.exempt, w.roll.heard), nil
 }
@@ -203,7 +217,7 @@ func (n *Node) reviewSenders(m Moment, w *Word) {
 		r.shut = n.standing.hearing
 	}
 	for _, digest := range w.roll.found {
-		if s := r.byDigest[digest]; s == nil || !n.isMissing(s) || w.round <= s.vouchedIn+longestGap && s.vouchedIn != 0 {
+		if s := r.byDigest[digest]; s == nil || !n.isMissing(s) || w.round <= s.vouchedAt+longestEcho && s.vouchedAt != 0 {
 			continue
 		} else if s.excused = true; len(s.lines) == 0 {
 			r.forget(s)
@@ -215,7 +229,7 @@ func (n *Node) reviewSenders(m Moment, w *Word) {
 		}
 	}
 	for _, digest := range w.roll.missing {
-		if _, finished := r.finished.at[digest]; finished {
+		if r.finished.has(digest) {
 			r.found = append(r.found, &sender{digest: digest})
 		} else if s := r.byDigest[digest]; s != nil && s.sought == 0 && !n.isMissing(s) {
 			s.sought = m.Now
@@ -227,10 +241,10 @@ func (n *Node) reviewSenders(m Moment, w *Word) {
 	} else if wanted > r.exempt {
 		r.exempt = m.Now
 	}
-	for _, s := range slices.Clone(r.senders) {
-		if n.outlasts(m, s) {
-			r.forget(s)
-		} else if s.heard < wanted || s.sought != 0 || s.proved < wanted && n.isStore(s) {
+	r.sweep()
+	r.absent = nil
+	for _, s := range r.senders {
+		if n.outlast(m, w, s); !s.gone && (s.heard < wanted || s.sought != 0 || s.proved < wanted && n.isStore(s)) {
 			s.callRoll(wanted, m.Now)
 		}
 	}
@@ -246,35 +260,3 @@ func (s *sender) callRoll(wanted, now time.Duration) {
 		}
 	}
 }
-
-// outlasts gives up a sender that has been silent for the pending timeout, and reports whether it is to be forgotten.
-func (n *Node) outlasts(m Moment, s *sender) bool {
-	for _, l := range s.lines {
-		if l.stream.Spoke() {
-			n.showsLife(s, m.Now)
-		}
-	}
-	if !s.owes() {
-		s.calm = n.standing.hearing
-	}
-	silent, ended := n.standing.hearing-max(s.calm, n.roster.shut), len(s.lines) == 0
-	switch {
-	case ended && m.View.Format < cluster.SixthFormat: // it may be at a node that can't say so
-		return true
-	case s.left:
-		return silent >= limits.DeadlineGrace
-	case silent < m.View.Timeouts.Pending:
-		return false
-	}
-	if !s.excused {
-		s.excused, n.roster.changed = true, true
-		n.hearing.lose(s.heard, m.Now, m.View.Timeouts.Pending)
-	}
-	if ended {
-		n.Vanished(s.name, s.seen)
-	}
-	return ended
-}
-
-// Senders counts those that this node answers for.
-func (n *Node) Senders() int { return len(n.roster.senders) }

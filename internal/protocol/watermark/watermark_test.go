@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -44,6 +45,7 @@ func newFleet(t testing.TB, size int) *fleet {
 					f.inFlight = append(f.inFlight, delivery{f.now + d, id, to, slices.Clone(message)})
 				}
 			},
+			Save: func(Value, []byte) disk.Position { return 0 },
 			Speak: func(w *Word) {
 				for key, since := range f.waiting[i] {
 					w.HoldKey(key, since)
@@ -211,6 +213,7 @@ type idleStream struct{ rolls int }
 
 func (s *idleStream) CallRoll(uint64) { s.rolls++ }
 func (s *idleStream) Spoke() bool     { return false }
+func (s *idleStream) Welcome()        {}
 
 // BenchmarkASecondOfRounds has three nodes, and nothing in doubt.
 func BenchmarkASecondOfRounds(b *testing.B) {

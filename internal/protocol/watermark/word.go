@@ -163,9 +163,13 @@ const (
 	up leg = iota
 	fromRoot
 	fromCarrier
-	toHeir   // this is no word, but a roster. It needs format 6
-	toKeeper // likewise, with only the names that are kept in case their node is lost
-	lastWord // see farewell.go
+	toHeir // this and the next are no words: see sixth.go
+	toKeeper
+	lastWord   // see farewell.go
+	depositing // those from here on are no words, and need format 7: see deposits.go
+	receipt
+	claiming // see reclaim.go
+	claimed
 )
 
 // append encodes a word that has been shortened. Its nodes go as runs of ids. Only format 5 reads the fifth time and the third flag.

@@ -15,12 +15,18 @@ import (
 	"rove.example/rove/internal/model/schema"
 )
 
+// unsafeName gets no welcome unless a test gives it.
+const unsafeName = "unsafe.1"
+
 func (f *fake) noteRoll(stream request.RollStream, format string, args ...any) {
 	f.locked(func() { f.rollStream, f.roster = stream, append(f.roster, fmt.Sprintf(format, args...)) })
 }
 
 func (f *fake) SenderOpened(name string, stream request.RollStream) {
 	f.noteRoll(stream, "opened %q", name)
+	if name != "" && name != unsafeName {
+		stream.Welcome()
+	}
 }
 func (f *fake) SenderHeard(stream request.RollStream, n uint64) { f.noteRoll(stream, "heard %d", n) }
 func (f *fake) SenderClosed(stream request.RollStream, meant bool) {

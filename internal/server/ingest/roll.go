@@ -36,11 +36,32 @@ func (st *Stream) takeRollFrame(kind clientproto.Kind, payload []byte) error {
 		return fmt.Errorf("the name of a sender must have 1 to %d bytes, not %d", clientproto.MaxSenderName, len(payload))
 	case kind == clientproto.Sender:
 		st.listed, st.named = true, true
+		st.mu.Lock()
+		st.unwelcome++
+		st.mu.Unlock()
 		roster.SenderOpened(string(payload), st)
 	default:
 		roster.SenderFinished(string(payload))
 	}
 	return nil
+}
+
+// addAnswer withholds an acknowledgement while the cluster could still forget its sender. The caller holds mu.
+func (st *Stream) addAnswer(item uint64, result clientproto.Result, cause string) {
+	if st.unwelcome > 0 && result == clientproto.Acked {
+		st.withheld.Add(item, result, cause)
+	} else {
+		st.answers.Add(item, result, cause)
+	}
+}
+
+// Welcome implements request.RollStream.
+func (st *Stream) Welcome() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.unwelcome--; st.unwelcome == 0 && !st.withheld.Empty() {
+		st.conn.Write(nil, st.withheld.Take(nil))
+	}
 }
 
 // ListAsOld is for a client that knows no roll call. Whatever it next sends stands for its answer, so it gets a question that it must reply to.

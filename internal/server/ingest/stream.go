@@ -61,6 +61,8 @@ type Stream struct {
 	queued, quota int  // its events that the core has not dequeued, and how many those may be
 	awaitsQuota   bool // it is paused until most of those are
 	answers       clientproto.AnswerWriter
+	unwelcome     int                      // its names that are not safe yet
+	withheld      clientproto.AnswerWriter // the acknowledgements that wait for those
 	out           []byte
 	due           bool        // a frame is fully answered
 	deferrable    bool        // answers are never due before their time
@@ -99,7 +101,7 @@ func (st *Stream) hold(f *frame, items int) uint64 {
 // answer records one item's result, and recycles its frame after the last. It never blocks.
 func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause string) {
 	st.mu.Lock()
-	st.answers.Add(item, result, cause)
+	st.addAnswer(item, result, cause)
 	f.unanswered--
 	st.unwritten++
 	finished, deferrable := f.unanswered == 0, st.deferrable && !f.awaited
@@ -135,7 +137,7 @@ func (st *Stream) setDeferrable(deferrable bool) {
 // ackNext acknowledges the next item at once.
 func (st *Stream) ackNext() {
 	st.mu.Lock()
-	st.answers.Add(st.nextItem, clientproto.Acked, "")
+	st.addAnswer(st.nextItem, clientproto.Acked, "")
 	st.due = true
 	st.mu.Unlock()
 	st.nextItem++
@@ -211,7 +213,7 @@ func (st *Stream) end(cause error) {
 func (st *Stream) holding() bool {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return st.held > 0 || st.conn.Unsent() > 0
+	return st.held > 0 || !st.withheld.Empty() || st.conn.Unsent() > 0
 }
 
 // Closed implements poll.Handler.

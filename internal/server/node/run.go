@@ -315,7 +315,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Progress: n.peers.Progress, Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
 		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner, Refuses: n.peers.Refuses, ClusterKeys: n.secrets.ClusterKeys,
-		Vanished: n.noteVanished, Trace: func(answer *event.Event) { n.trace.Append([]event.Event{*answer}, time.Time{}) },
+		Trace: func(answer *event.Event) { n.trace.Append([]event.Event{*answer}, time.Time{}) },
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())

@@ -498,8 +498,8 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsLeaveNoEventBehindARollCall"},
 	},
 	{
-		name: "a-restart-forgets-its-senders", file: "protocol/watermark/heirs.go",
-		old: "if in.Fixed64() != m.View.Cluster {", with: "if in.Fixed64() != m.View.Cluster || PLANTED {",
+		name: "a-restart-forgets-its-senders", file: "protocol/watermark/keeping.go",
+		old: "if m.Now-stored.LastAlive < finishedFor {", with: "if m.Now-stored.LastAlive < finishedFor && !PLANTED {",
 		tests: []string{"TestRandomFaultsLeaveNoEventBehindARollCall"},
 	},
 	{

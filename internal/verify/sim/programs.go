@@ -160,6 +160,9 @@ func (p *Programs) check() {
 	for _, v := range all {
 		mayBeWrong := p.lossy && !p.hasSenders && marked[v.Key] || p.hasSenders && p.lacksOnlyUnknown(v, marked[v.Key])
 		mayDoubt := p.lossy && (!isMark(v) || v.Reason == verdict.Unsure || p.lost[v.Key]) || p.unruly && !isMark(v)
+		if v.Entity == event.ProcessEntity {
+			mayDoubt = p.hasSenders && !slices.ContainsFunc(p.senders, func(living *Sender) bool { return living.Name == v.Key })
+		}
 		if v.Outcome == verdict.Violated && !mayBeWrong || v.Outcome == verdict.Inconclusive && !mayDoubt {
 			w.Failf("wrong verdict, or doubt without a cause: %+v", v)
 		}

@@ -63,7 +63,7 @@ type troubledSender struct {
 }
 
 func (s *troubledSender) act(w *World, until time.Duration, mayDie bool) {
-	if w.Now > until {
+	if w.Now > until || s.ended {
 		s.Cut = false
 		return
 	}
@@ -448,24 +448,6 @@ func TestNoDoubtSettlesPastACutOffSenderWhoseNodeHasLostItsDisk(t *testing.T) {
 	s.wantHearing(cluster.NeverHeard, Timeouts.Pending+5*time.Second)
 	s.Run(Timeouts.Pending)
 	s.wantHearing(cluster.AllHeard, 2*time.Second)
-}
-
-// A node with no shards can be gone before any tick has sent its will.
-func TestASenderIsReportedThoughTheWillOfItsNodeIsLost(t *testing.T) {
-	s, sender := rollStage(t)
-	n := sender.Node()
-	s.Run(time.Second)
-	sender.Cut = true
-	const toHeir = 3
-	s.Net.Dropped = func(_, _ *Node, message []byte) bool {
-		return message[0] == peerproto.KindWatermark && message[1] == toHeir
-	}
-	n.Leave()
-	s.await(time.Minute, "the node has left", func() bool { return n.Core == nil })
-	sender.Kill()
-	if s.Run(2 * Timeouts.Pending); !slices.Equal(slices.Compact(s.Vanished), []string{sender.Name}) {
-		t.Errorf("%q have vanished", s.Vanished)
-	}
 }
 
 // Most voters are lost or a restore is declared, and the operator takes long over each step. Some senders die meanwhile.

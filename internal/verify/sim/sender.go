@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
@@ -25,10 +26,13 @@ type Sender struct {
 	world  *World
 	stream *senderStream // or nil
 	held   []*heldEvent  // in the order of their emits, until they are answered
+	opened []*senderStream
 	emits  int
 	ended  bool
 	// knownAt is when it first reached a node, or never.
 	knownAt time.Duration
+	// touchedAt is when it was last welcomed, or answered a roll on a stream that was. It is 0 before that.
+	touchedAt time.Duration
 }
 
 type heldEvent struct {
@@ -39,11 +43,14 @@ type heldEvent struct {
 
 // senderStream is the node's end of a Sender's stream.
 type senderStream struct {
-	node    *Node
-	process *core.Core
-	spoke   bool
-	roll    uint64 // that is unanswered, or 0
-	through int    // the emits that it covers, or -1 until the sender has read it
+	node     *Node
+	process  *core.Core
+	sender   *Sender
+	welcome  bool
+	withheld []*heldEvent // those whose acknowledgements wait for that
+	spoke    bool
+	roll     uint64 // that is unanswered, or 0
+	through  int    // the emits that it covers, or -1 until the sender has read it
 }
 
 // CallRoll implements request.RollStream.
@@ -57,6 +64,15 @@ func (st *senderStream) CallRoll(number uint64) {
 func (st *senderStream) Spoke() (spoke bool) {
 	spoke, st.spoke = st.spoke, false
 	return spoke
+}
+
+// Welcome implements request.RollStream.
+func (st *senderStream) Welcome() {
+	s := st.sender
+	st.welcome, s.touchedAt = true, s.world.Now
+	for _, e := range st.withheld {
+		s.answered(e, st, request.Acked)
+	}
 }
 
 // say passes a frame to the node's process, if that still runs.
@@ -102,7 +118,27 @@ func (s *Sender) Kill() {
 // Finish ends a sender that holds nothing, and has a stream.
 func (s *Sender) Finish() {
 	s.stream.say(func(r core.Roster) { r.Finished(s.Name) })
+	s.storeEnd(s.Node())
 	s.Kill()
+}
+
+// storeEnd tries one node after another, as a drainer does.
+func (s *Sender) storeEnd(n *Node) {
+	stored := false
+	if n != nil && n.Ready() {
+		n.Do(func(c *core.Core) {
+			c.Notes().Store(s.Name, []clientproto.Note{{First: clientproto.EndCall, Count: 1}}, func(err error) { stored = err == nil })
+		})
+	}
+	s.world.After(time.Second, func() {
+		if !stored {
+			next := s.world.AnyReady()
+			if next != nil {
+				next.Do(func(c *core.Core) { c.Roster().Finished(s.Name) })
+			}
+			s.storeEnd(next)
+		}
+	})
 }
 
 // Leave ends the stream. A sender that lives opens another.
@@ -113,14 +149,21 @@ func (s *Sender) Leave() {
 	}
 }
 
+// TimeOut ends all streams that it has ever had, as the nodes' kernels do once its machine is gone.
+func (s *Sender) TimeOut() {
+	for _, st := range s.opened {
+		st.say(func(r core.Roster) { r.Closed(st, false) })
+	}
+}
+
 // Move opens a stream to another node, and leaves the last one silent.
 func (s *Sender) Move(to *Node) { s.open(to) }
 
 // open is refused while the rules await confirmation, as by a real node.
 func (s *Sender) open(n *Node) {
 	if n != nil && n.Ready() && !n.Core.View().AwaitsConfirmation() {
-		st := &senderStream{node: n, process: n.Core}
-		s.stream, s.knownAt = st, min(s.knownAt, s.world.Now)
+		st := &senderStream{sender: s, node: n, process: n.Core}
+		s.stream, s.opened, s.knownAt = st, append(s.opened, st), min(s.knownAt, s.world.Now)
 		st.say(func(r core.Roster) { r.Opened(s.Name, st) })
 	}
 }
@@ -160,6 +203,8 @@ func (s *Sender) send() {
 
 func (s *Sender) answered(e *heldEvent, on *senderStream, r request.Result) {
 	switch {
+	case r == request.Acked && !on.welcome:
+		on.withheld = append(on.withheld, e)
 	case r != request.Retry:
 		s.held = slices.DeleteFunc(s.held, func(other *heldEvent) bool { return other == e })
 	case e.sentOn == on:
@@ -175,7 +220,9 @@ func (s *Sender) answerRoll() {
 		st.through, s.Rolls = s.emits, s.Rolls+1
 	}
 	if number := st.roll; number != 0 && (len(s.held) == 0 || s.held[0].number >= st.through) {
-		st.roll, st.spoke = 0, true
+		if st.roll, st.spoke = 0, true; st.welcome && !st.node.paused {
+			s.touchedAt = s.world.Now
+		}
 		st.say(func(r core.Roster) { r.Heard(st, number) })
 	}
 }
