@@ -37,6 +37,7 @@ func TestOpenVerdictsAreListedAndResolved(t *testing.T) {
 	b.click("#feed-rows tr:nth-child(2) a")
 	b.click("#key-resolve")
 	b.write("#resolve-as", "false-alarm")
+	b.write("#resolve-note", markup)
 	b.click("#resolve-submit")
 	b.shows("#findings .resolution", "false-alarm "+markup)
 	b.until(`all("#feed-rows .resolution").length == 3 && !document.querySelector("img, #planted")`)

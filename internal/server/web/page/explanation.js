@@ -123,7 +123,7 @@ class KeyPanel {
       // A browser would take these two names for steps in the path, however they are escaped.
       if ([entity, key].some((name) => name === "." || name === ".."))
         throw new Error("use rove explain for this name");
-      const query = address().has("shadow") ? "?shadow=true" : "";
+      const query = filterQuery().get("shadow") === "true" ? "?shadow=true" : "";
       /** @type {Explanation} */
       const x = await getJSON(`${path}/explanation${query}`, EXPLAIN_TIMEOUT_MS);
       if (load !== this.loads) return;
@@ -209,6 +209,7 @@ function showExplanation(x, wanted) {
   // A "*" comes first and marks no event.
   const marked = x.findings.find((f) => f.marks.length > 0 && f.outcome === x.findings[0]?.outcome);
   showFindings(x, selected ?? marked ?? x.findings[0]);
+  if (lacking.length > 0) part("key-resolve").hidden = true; // the user has not chosen the one that is shown
 }
 
 /**
@@ -224,7 +225,8 @@ function showFindings(x, selected) {
     for (const [f, card] of cards) card.ariaCurrent = String(f === finding);
     const id = finding?.outcome !== "satisfied" && finding?.verdict_id;
     part("key-resolve").hidden = !id;
-    part("key-resolve").onclick = () => id && askToResolve({ ids: [id], entity: x.entity, key: x.key }, reloadVerdicts);
+    const what = `${finding?.rule} of ${shorten(`${x.entity} ${x.key}`, 200)}`;
+    part("key-resolve").onclick = () => id && askToResolve(what, { ids: [id], entity: x.entity, key: x.key });
     const marked = (finding?.marks[0]?.event ?? 0) - Math.floor(WINDOW_EVENTS / 2);
     showWindow(x.events, chosen?.finding === nameOf(finding) ? chosen.first : marked, finding);
   };

@@ -37,7 +37,7 @@ class Feed {
       this.showPicked();
     };
     part("feed-rows").oninput = () => this.showPicked();
-    part("feed-resolve").onclick = () => askToResolve({ ids: this.picked() }, reloadVerdicts);
+    part("feed-resolve").onclick = () => askToResolve(plural(this.picked().length, "verdict"), { ids: this.picked() });
     setInterval(() => this.draw(), 250);
     void this.poll();
   }
@@ -91,11 +91,29 @@ class Feed {
       const first = !this.answer;
       [this.answer, this.answeredAt, this.trouble] = [answer, performance.now(), ""];
       if (first) this.drawRows();
+      else if (this.picked().length > 0) await this.renewHeldRows(question, load);
     } catch (error) {
       if (load !== this.loads) return;
       this.trouble = messageOf(error);
       if (!this.answer) this.drawRows();
     }
+  }
+
+  /**
+   * Keeps ticked rows in their places, but not as they were, or somebody else's resolution would be replaced unseen.
+   * @param {URLSearchParams} question
+   * @param {number} load
+   */
+  async renewHeldRows(question, load) {
+    const held = this.shown;
+    if (!held) return;
+    const newest = Math.max(...held.verdicts.map((v) => Date.parse(v.time ?? "") || 0));
+    question.set("until", new Date(newest + 1).toISOString());
+    /** @type {Found} */
+    const now = await findVerdicts("search", question);
+    if (load !== this.loads || held !== this.shown || now.shards_missing > 0) return;
+    const byId = new Map(now.verdicts.map((v) => [v.id, v]));
+    this.drawRows({ ...held, verdicts: held.verdicts.flatMap((v) => byId.get(v.id) ?? []) });
   }
 
   draw() {
@@ -122,7 +140,9 @@ class Feed {
     part("feed-empty").hidden = rows.length > 0 || !page || page.more || page.shards_missing > 0;
     const drawn = `${new Date().toDateString()} ${keyLink("", "")} ${page?.next} ${all.length} ${rows.map((v) => v.id + (v.resolution?.time ?? ""))}`;
     if (drawn !== this.drawn) {
+      const picked = this.shown ? this.picked() : [];
       fill(part("feed-rows"), ...rows.map(verdictRow));
+      for (const box of this.boxes()) box.checked = picked.includes(box.value);
       this.showPicked();
       const later = address().has("page");
       const which = later ? `${count(all.length)} older verdicts` : `the newest ${count(all.length)}`;
