@@ -50,7 +50,7 @@ func postAfterStall(t *testing.T, length time.Duration) (older time.Duration) {
 	s.stalls.life.Store(&life{sign: woke.Add(30 * time.Second), stalls: []stall{{woke.Add(-length), woke}}}) // no later stall is noticed
 	body := &ingest.Body{Events: make([]event.Event, 1)}
 	arrived := woke.Add(aftermath / 2)
-	if err := s.allowForWait(httptest.NewRequest(http.MethodPost, "/v1/events", nil), body, arrived, arrived); err != nil && !errors.Is(err, errUndated) {
+	if err := s.allowForWait(&posting{began: arrived}, &connection{}, body, arrived); err != nil && !errors.Is(err, errUndated) {
 		t.Fatal(err)
 	}
 	return body.Events[0].Earlier

@@ -17,6 +17,8 @@ type connection struct {
 	socket net.Conn
 	// express is set in place of that for a post that has come by the express lane.
 	express *poll.Conn
+	// posting is then what the lane has read in its head.
+	posting posting
 	// waited says that this post has had its wait for the quota there.
 	waited bool
 	// brief means that it came when no more could stay open.
@@ -48,6 +50,20 @@ func (c *connection) lastArrival() time.Time {
 		return poll.LastArrival(c.socket)
 	}
 	return time.Now()
+}
+
+func (c *connection) postingOf(r *http.Request) (posting, error) {
+	if c.express != nil {
+		return c.posting, nil
+	}
+	return postingOf(r, c.lastArrival)
+}
+
+func (c *connection) silenceBeforeClose() time.Duration {
+	if c.express != nil {
+		return c.express.SilenceBeforeClose()
+	}
+	return poll.SilenceBeforeClose(c.socket)
 }
 
 // serveOnce answers a call on a connection that may not stay open. So probes, operators and posts get through a crowd.

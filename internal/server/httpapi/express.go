@@ -98,7 +98,8 @@ func (x *expressLane) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // suits reports whether a request is a small post that Server.ServeHTTP would pass to postEvents.
 func (x *expressLane) suits(r *http.Request) bool {
-	return r.Method == http.MethodPost && r.RequestURI == eventsPath && r.Proto == "HTTP/1.1" && r.Host != "" && !r.Close &&
+	_, err := statedAge(r)
+	return err == nil && r.Method == http.MethodPost && r.RequestURI == eventsPath && r.Proto == "HTTP/1.1" && r.Host != "" && !r.Close &&
 		r.ContentLength > 0 && r.ContentLength <= expressBodyBytes && r.Header["Expect"] == nil && r.Header["Content-Encoding"] == nil &&
 		x.server.authorize(r) == nil && x.server.origins.Check(r) == nil
 }
@@ -137,7 +138,7 @@ func (x *expressLane) serve(conn net.Conn, r *http.Request, early []byte) {
 		c.enter(idle, x.firstIdleTime)
 	} else {
 		c.tls = r.TLS
-		c.begin(r)
+		c.begin(r, c.conn.LastArrival)
 	}
 	c.mu.Unlock()
 	c.conn.Serve(c, early)
@@ -177,9 +178,6 @@ func (x *expressLane) readHead(data []byte) (*http.Request, int) {
 	x.reader.Reset(&x.head)
 	r, err := http.ReadRequest(x.reader)
 	if err != nil || !x.suits(r) || !validHead(r) {
-		return nil, 0
-	}
-	if _, err := statedAge(r); err != nil {
 		return nil, 0
 	}
 	return r, len(data) - x.head.Len() - x.reader.Buffered()

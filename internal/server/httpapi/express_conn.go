@@ -41,7 +41,8 @@ type expressConn struct {
 	conn *poll.Conn
 	from string
 	tls  *tls.ConnectionState
-	age  time.Duration // that its latest request has stated. It belongs to the poller's goroutine
+	// posting is that of its latest request. It belongs to the poller's goroutine.
+	posting posting
 
 	mu        sync.Mutex
 	stage     expressStage
@@ -66,10 +67,10 @@ func (c *expressConn) enter(stage expressStage, limit time.Duration) {
 }
 
 // begin takes up a request whose body comes next.
-func (c *expressConn) begin(r *http.Request) {
+func (c *expressConn) begin(r *http.Request, arrived func() time.Time) {
 	r.Body = http.NoBody
 	c.request, c.body, c.filled = r, ingest.NewBuffer(int(r.ContentLength)), 0
-	c.age, _ = statedAge(r) // readHead has checked it
+	c.posting, _ = postingOf(r, arrived) // suits has checked it
 	c.enter(receiving, bodyTimeout)
 }
 
@@ -114,7 +115,7 @@ func (c *expressConn) read(data []byte) (used int, body *ingest.Buffer, err erro
 			return len(data), nil, c.release(data[used:])
 		}
 		used, r.RemoteAddr, r.TLS = used+headBytes, c.from, c.tls
-		c.begin(r)
+		c.begin(r, c.conn.Arrived)
 	case receiving:
 	default:
 		c.paused = true
@@ -161,9 +162,8 @@ func (c *expressConn) post(body []byte) {
 	s := c.lane.server
 	p, standing, arrived := s.ingest.NewBody(), s.backend.Standing(), c.conn.Arrived()
 	err := errNotStored
-	p.Age = c.age
 	if time.Since(arrived) < answerTimeout {
-		err = s.prepareAtOnce(standing, p, body)
+		err = c.prepareAtOnce(standing, p, body, arrived)
 	}
 	if err == nil {
 		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Arrived: arrived})
@@ -194,7 +194,7 @@ func (c *expressConn) detour(body []byte, waited bool) {
 	if c.request == nil { // it was answered at the shutdown
 		return
 	}
-	r := c.request.WithContext(context.WithValue(s.ctx, connectionKey{}, &connection{express: c.conn, waited: waited}))
+	r := c.request.WithContext(context.WithValue(s.ctx, connectionKey{}, &connection{express: c.conn, posting: c.posting, waited: waited}))
 	r.Body = io.NopCloser(bytes.NewReader(bytes.Clone(body)))
 	go func() {
 		defer s.survive(c.abort)
@@ -209,17 +209,21 @@ func (c *expressConn) detour(body []byte, waited bool) {
 func (c *expressConn) abort() { c.conn.Close(http.ErrAbortHandler) }
 
 // prepareAtOnce is prepare for a body that is all here. It returns ingest.ErrBusy if only the quota is lacking.
-func (s *Server) prepareAtOnce(standing *Standing, p *ingest.Body, body []byte) error {
+func (c *expressConn) prepareAtOnce(standing *Standing, p *ingest.Body, body []byte, arrived time.Time) error {
+	s := c.lane.server
+	p.Age = c.posting.ageAt(arrived)
 	text, ok := p.Grow(s.ctx, len(body), 0)
 	if !ok || standing.refusesEvents() != nil {
 		return errNotStored
 	}
 	copy(text, body)
-	err := p.TakeIn(s.ctx, 0)
-	if err == nil && (len(p.Events) == 0 || firstUnknown(standing, p.Events) >= 0) {
+	if err := p.TakeIn(s.ctx, 0); err != nil {
+		return err
+	}
+	if len(p.Events) == 0 || firstUnknown(standing, p.Events) >= 0 {
 		return errNotStored
 	}
-	return err
+	return s.qualify(&c.posting, &connection{express: c.conn}, p, arrived)
 }
 
 // expressSink is a post that nobody waits for.

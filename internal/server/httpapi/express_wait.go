@@ -26,7 +26,6 @@ type waitingRoom struct {
 type waitingPost struct {
 	conn    *expressConn
 	packed  []byte // its text, which most often shrinks to a fifth; nil once it has left
-	age     time.Duration
 	arrived time.Time
 	turn    *ingest.Turn
 }
@@ -39,7 +38,7 @@ func (x *expressLane) wait(c *expressConn, text []byte, arrived time.Time) {
 		return
 	}
 	room.scratch = s2.Encode(room.scratch[:cap(room.scratch)], text)
-	w := &waitingPost{c, bytes.Clone(room.scratch), c.age, arrived, x.server.ingest.NewTurn(text, text[:min(len(text), firstChunk)])}
+	w := &waitingPost{c, bytes.Clone(room.scratch), arrived, x.server.ingest.NewTurn(text, text[:min(len(text), firstChunk)])}
 	if len(room.posts) == 0 {
 		x.sweepSoon()
 	}
@@ -82,8 +81,7 @@ func (x *expressLane) admit(w *waitingPost) {
 	c, s := w.conn, x.server
 	defer s.survive(c.abort)
 	p, standing, text := s.ingest.NewBody(), s.backend.Standing(), x.waiting.leave(w)
-	p.Age = w.age
-	if p.Use(w.turn); s.prepareAtOnce(standing, p, text) != nil {
+	if p.Use(w.turn); c.prepareAtOnce(standing, p, text, w.arrived) != nil {
 		p.Recycle()
 		c.detour(text, true)
 		return

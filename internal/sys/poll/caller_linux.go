@@ -34,12 +34,19 @@ func shows(fd int, events int16) bool {
 
 // SilenceBeforeClose is how long this end had sent nothing when the last data came, if the other end has closed since. Otherwise it is 0.
 func SilenceBeforeClose(stream net.Conn) (silence time.Duration) {
-	control(stream, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.State != unix.BPF_TCP_ESTABLISHED {
-			silence = max(time.Duration(info.Last_data_sent)-time.Duration(info.Last_data_recv), 0) * time.Millisecond
-		}
-	})
+	control(stream, func(fd int) { silence = silenceBeforeCloseOn(fd) })
 	return silence
+}
+
+// SilenceBeforeClose is as for a stream. It means nothing once the connection is closed.
+func (c *Conn) SilenceBeforeClose() time.Duration { return silenceBeforeCloseOn(c.fd) }
+
+func silenceBeforeCloseOn(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.State == unix.BPF_TCP_ESTABLISHED {
+		return 0
+	}
+	return max(time.Duration(info.Last_data_sent)-time.Duration(info.Last_data_recv), 0) * time.Millisecond
 }
 
 // Delivered waits until the other end has taken all that was written. One that has closed the connection answers with a reset.

@@ -10,6 +10,9 @@ import (
 // SilenceBeforeClose can't tell on this system.
 func SilenceBeforeClose(net.Conn) time.Duration { return 0 }
 
+// SilenceBeforeClose can't tell on this system.
+func (*Conn) SilenceBeforeClose() time.Duration { return 0 }
+
 // Delivered can't tell on this system, and takes it to be so.
 func Delivered(net.Conn, time.Duration) bool { return true }
 
