@@ -2,6 +2,7 @@ package peerproto
 
 import (
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -24,10 +25,18 @@ type Receipt struct {
 	Conflicts uint64 // has bit i set if event i was refused
 }
 
-// The bits of one byte of an event. The second needs format 6.
-const replayedBit, earlierBit byte = 1, 2
+// The bits of one byte of an event. The second needs format 6, and the third 7.
+const replayedBit, earlierBit, waitedBit byte = 1, 2, 4
 
-// Add appends an event, without its entity, key and hint. Only a replayed event takes its time along.
+// Delegable reports whether a format's delegations carry all that the event is judged by.
+func Delegable(e *event.Event, format uint64) bool {
+	return (e.Earlier == 0 || format >= cluster.SixthFormat) && (!hasWaited(e) || format >= cluster.SeventhFormat)
+}
+
+// hasWaited reports whether a live event's time says how long it has waited at its connector.
+func hasWaited(e *event.Event) bool { return !e.Replayed && !e.Sent().IsZero() }
+
+// Add appends an event, without its entity, key and hint. It takes its time along only if it may be judged by that.
 func (m *Delegation) Add(e *event.Event) {
 	b := event.AppendIDs(appendID(codec.Bytes(m.Events, e.Type), e.ID), e.After)
 	b = codec.Bool(codec.Bool(b, e.Unsure), e.Told != nil)
@@ -35,11 +44,11 @@ func (m *Delegation) Add(e *event.Event) {
 		b = codec.Bool(codec.Bool(codec.Bool(event.AppendIDs(b, t.After), t.Unsure), t.Pending), t.Answer)
 	}
 	b = codec.Bool(codec.Bool(codec.Bytes(b, e.Attrs), e.Dropped), e.Resumes)
-	b = append(b, bit(e.Replayed, replayedBit)|bit(e.Earlier > 0, earlierBit))
+	b = append(b, bit(e.Replayed, replayedBit)|bit(e.Earlier > 0, earlierBit)|bit(hasWaited(e), waitedBit))
 	if e.Earlier > 0 {
 		b = AppendTime(b, e.Earlier)
 	}
-	if e.Replayed {
+	if e.Replayed || hasWaited(e) {
 		b = codec.Bytes(b, e.Time)
 	}
 	b = codec.Bool(b, e.Trimmed != nil)
@@ -68,7 +77,7 @@ func (m *Delegation) Unpack(entity, key string) (events []event.Event, err error
 		if e.Replayed = bits&replayedBit != 0; bits&earlierBit != 0 {
 			e.Earlier = ReadTime(&r)
 		}
-		if e.Replayed {
+		if bits&(replayedBit|waitedBit) != 0 {
 			e.Time = r.Bytes()
 		}
 		if r.Bool() {
