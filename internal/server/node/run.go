@@ -190,9 +190,9 @@ func run(ctx context.Context, cfg Config) error {
 	defer stopLoop()
 	stopWatching := n.watchDisk(reserve)
 	defer stopWatching()
-	closeStore := func() error {
+	closeStore := func(how func() error) error {
 		stopWatching()
-		return n.store.Close()
+		return how()
 	}
 	go secrets.Watch(loopCtx, cfg.Reload, cfg.Log, func() {
 		if err := n.peers.SetKeys(secrets.ClusterKeys()); err != nil {
@@ -240,7 +240,7 @@ func run(ctx context.Context, cfg Config) error {
 	case err := <-failed:
 		if startsAgain(err) {
 			handler.Close() // the process goes on, and so would the connections that the handler has taken over
-			return errors.Join(err, closeStore())
+			return errors.Join(err, closeStore(n.store.Close))
 		}
 		return err
 	case <-removed:
@@ -264,7 +264,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	n.stopServing(server, handler)
 	stopLoop()
-	return cmp.Or(errors.Join(err, <-failed, closeStore()), reason)
+	return cmp.Or(errors.Join(err, <-failed, closeStore(n.store.CloseForExit)), reason)
 }
 
 func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (net.Listener, error) {

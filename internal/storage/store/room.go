@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/base/disk"
 )
@@ -34,6 +35,23 @@ func (s *Store) LimitWAL(bytes int64) { s.walLimit.Store(min(bytes, s.opts.WALBy
 
 // WaitsForRoom reports whether a write is waiting, since the disk is full. Any goroutine may call it.
 func (s *Store) WaitsForRoom() bool { return s.starved.Load() > 0 }
+
+// CloseForExit is Close for a process that ends next. It does not wait for room on the disk, and then leaves the store as a crash would.
+func (s *Store) CloseForExit() error {
+	closed := make(chan error, 1)
+	go func() { closed <- s.Close() }()
+	for {
+		select {
+		case err := <-closed:
+			return err
+		case <-time.After(time.Second):
+			if s.WaitsForRoom() {
+				s.opts.Log.Warn("leaving the store open, since the disk is full: the next start recovers it")
+				return nil
+			}
+		}
+	}
+}
 
 // measure brings Stats.DiskBytes up to date.
 func (s *Store) measure() error {

@@ -13,10 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestAFullDiskDelaysWritesAndLosesNone(t *testing.T) {
-	var full atomic.Bool
-	var asked atomic.Int64
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+// fillable returns a disk that has no room while full is set.
+func fillable(full *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpRename, errorfs.OpLink:
 			if full.Load() {
@@ -25,6 +24,35 @@ func TestAFullDiskDelaysWritesAndLosesNone(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestAFullDiskKeepsNoProcessFromExiting(t *testing.T) {
+	var full atomic.Bool
+	defer full.Store(false)
+	s := must(Open("store", Options{fs: fillable(&full), MakeRoom: func() bool { return false }}))
+	if err := s.Replay(func([]byte) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	s.Put(1, "key", []byte("value"))
+	full.Store(true)
+	s.Checkpoint()
+	s.Flush()
+	closed := make(chan error, 1)
+	go func() { closed <- s.CloseForExit() }()
+	select {
+	case err := <-closed:
+		if err != nil {
+			t.Error(err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("it still waits for room")
+	}
+}
+
+func TestAFullDiskDelaysWritesAndLosesNone(t *testing.T) {
+	var full atomic.Bool
+	var asked atomic.Int64
+	fs := fillable(&full)
 	open := func() *Store {
 		s := must(Open("store", Options{fs: fs, CacheBytes: 4 << 10, MakeRoom: func() bool { return asked.Add(1) <= 3 }}))
 		if err := s.Replay(func([]byte) error { return nil }); err != nil {
