@@ -86,6 +86,7 @@ func (c *Control) screen(m *message) error {
 	case m.Kind == kindForeign:
 		c.noteForeign(m)
 	}
+	c.noticeBackup(m)
 	if c.noticeTwin(m); c.isKin(m) {
 		return nil
 	}
@@ -252,6 +253,15 @@ func (c *Control) noticeTwin(m *message) {
 	}
 	c.markFor(m, m.Cluster, fmt.Sprintf("a second cluster runs with the same seeds, at %s, so both mark their keys: "+
 		"stop one of the two, and start its nodes with empty data directories", m.From))
+}
+
+// noticeBackup looks whether a backup was meant to be restored at this cluster's seeds, which founded it first and have got rules since.
+// Its keys then lack all that the backup has. A backup of the same family is only a disk that was started by mistake.
+func (c *Control) noticeBackup(m *message) {
+	if isMarked(m.Cluster) && m.Ruled && m.Seeds == c.seedsDigest() && !c.isKin(m) && c.serves() {
+		c.markFor(m, m.Cluster, fmt.Sprintf("%s waits to restore a backup at these seeds, which have founded a cluster without it, so that marks its keys. "+
+			"To restore the backup, stop every other node, and start it with an empty data directory", m.From))
+	}
 }
 
 // markFor tells the sender of a message, and has every key marked, once for each cluster or side of a fork that may have events which this one lacks.

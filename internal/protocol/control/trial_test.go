@@ -3,6 +3,7 @@ package control_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -112,5 +113,30 @@ func TestAnEmptyNodeStillFindsItsOwnCluster(t *testing.T) {
 			m.start()
 			w.until("it is admitted", 10*time.Second, func() bool { return m.View() != nil && len(m.View().Rules) > 0 })
 		})
+	}
+}
+
+func TestSeedsThatGotRulesBeforeABackupCalledThemMarkTheirKeys(t *testing.T) {
+	t.Parallel()
+	w := ruled(t, 1, 4)
+	seeds, late := w.nodes[:3], w.nodes[3]
+	kill(w.nodes...)
+	w.checker = newChecker(t)
+	w.forked, w.lenient = true, true
+	for _, m := range seeds {
+		m.disk = nil
+		m.start()
+	}
+	w.settle()
+	if _, err := w.putRules(seeds[0], "first"); err != nil {
+		t.Fatal(err)
+	}
+	late.restored = true
+	late.start()
+	w.run(30 * time.Second)
+	for _, m := range seeds {
+		if v := m.View(); v.LastRestore() == 0 || v.RestoredHistory().Declared != 1 || !strings.Contains(m.Why(), "backup") {
+			t.Errorf("%s has the histories %+v, and says %q", m.name, v.Histories, m.Why())
+		}
 	}
 }

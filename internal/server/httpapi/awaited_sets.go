@@ -2,8 +2,11 @@ package httpapi
 
 import "rove.example/rove/internal/model/schema"
 
-var errSetsAwaited = refusal(schema.Unavailable, "the cluster has been restored or recovered, and may have lost the rule set for an entity of these events: "+
-	"put it, or run `rove rules confirm` to have them refused")
+var errSetsAwaited = refusal(schema.Unavailable, "there are no rules for the entity of an event, but the cluster has had none yet or may have lost some in a restore: "+
+	"put them. After a restore, `rove rules confirm` has such events refused")
 
 // awaitsSets reports whether events whose entity has no rules must wait, since a restore may have taken those.
-func (s *Standing) awaitsSets() bool { return s.View != nil && s.View.AwaitsSets() }
+// So they must in a cluster that has had none, which empty seeds may have founded before a backup's disk has called them.
+func (s *Standing) awaitsSets() bool {
+	return s.View != nil && (s.View.AwaitsSets() || len(s.View.Rules) == 0)
+}

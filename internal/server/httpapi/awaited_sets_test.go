@@ -30,3 +30,12 @@ func TestEventsOfASetThatARestoreHasLostWaitForIt(t *testing.T) {
 	s.write(eventsFrame(unknown))
 	s.expect(1, clientproto.Refused)
 }
+
+func TestAClusterThatHasHadNoRulesRefusesNoEventForGood(t *testing.T) {
+	t.Parallel()
+	s := start(t).dial()
+	s.change(func(standing *Standing) { standing.View.Rules, standing.Rules = nil, nil })
+	s.contains(s.post(line("P", "paid"), http.StatusServiceUnavailable), "no rules")
+	s.write(eventsFrame(parcel("paid")))
+	s.expect(0, clientproto.Retry)
+}
