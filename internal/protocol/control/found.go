@@ -61,7 +61,7 @@ func (c *Control) remindSeeds() {
 	for _, addr := range c.cfg.Seeds {
 		if !slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.Working() }) {
 			m := c.referral()
-			m.ToFormer = !c.countsOn(addr)
+			m.ToFormer = c.hasRetired(addr)
 			c.sendMessage(m, []string{addr})
 		}
 	}

@@ -64,6 +64,12 @@ func (c *Control) countsOn(addr string) bool {
 	return slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.State != cluster.Left && !n.Removed })
 }
 
+// hasRetired reports whether one of this node's seeds was a member, and is none any more. The view may have forgotten it, but not that all seeds were members.
+func (c *Control) hasRetired(seed string) bool {
+	listed := slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == seed })
+	return !c.countsOn(seed) && (listed || c.state.Seeds == c.seedsDigest())
+}
+
 // screen handles a message of another identity.
 func (c *Control) screen(m *message) error {
 	switch {
