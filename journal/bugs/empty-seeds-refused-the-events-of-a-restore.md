@@ -8,4 +8,4 @@
 
 **Cost.** Before the first put, a post gets 503 in place of 400, and libraries keep their events.
 
-**Test.** `TestAClusterThatHasHadNoRulesRefusesNoEventForGood`.
+**Test.** `TestAClusterThatHasHadNoRulesRefusesNoEventForGood`. `TestClusterWithoutRulesLeavesDropsWithTheClient` got its drop from that refusal, and now gets it from a short `GiveUp`.

@@ -167,7 +167,7 @@ func TestClusterWithoutRulesLeavesDropsWithTheClient(t *testing.T) {
 	peers, https := addrs[:3], addrs[3:]
 	runNodes(t, peers, https, peers)
 	awaitAnswer(t, "GET", https[0], "/v1/verdicts", "", http.StatusServiceUnavailable, "no rules yet")
-	c, err := client.New(client.Options{Name: "app", Nodes: []string{"http://" + https[0]}, OnError: func(error) {}})
+	c, err := client.New(client.Options{Name: "app", Nodes: []string{"http://" + https[0]}, GiveUp: time.Second, OnError: func(error) {}})
 	if err != nil {
 		t.Fatal(err)
 	}
