@@ -58,7 +58,7 @@ const (
 	Farewell
 	// SplitFilter holds an entity and a dropfilter.Filter of its keys, and is acknowledged once their shards have it.
 	SplitFilter
-	// Clock holds the milliseconds from Conn.Asked until the client wrote the frames that follow. It is not an item. See Conn.Clocks.
+	// Clock holds the milliseconds from Conn.Asked until the client wrote the frames that follow, and the rest of a Reading. It is not an item. See Conn.Clocks.
 	Clock
 	// Sender holds the name of the store from which the client sends, which is the same on all its streams.
 	// It and the next three kinds need Conn.Ages, and none is an item.

@@ -122,6 +122,7 @@ type Conn struct {
 	// Asked is when the request was about to be written, or at the node when it arrived. Clock frames count from it.
 	// The Hello would not do: a client may read that late, and the node would take the delay for transit.
 	Asked time.Time
+	trips trips
 }
 
 // Close never waits. It leaves out TLS's farewell, which waits 5 s for a frozen node, and which whole frames don't need.
@@ -130,11 +131,6 @@ func (c *Conn) Close() error {
 		return secure.NetConn().Close()
 	}
 	return c.Conn.Close()
-}
-
-// AppendClock appends the Clock frame for what is written now.
-func (c *Conn) AppendClock(b []byte, now time.Time) []byte {
-	return AppendNumber(b, Clock, uint64(now.Sub(c.Asked).Milliseconds()))
 }
 
 // farewellTime is how long a full socket may hold a farewell up.
@@ -301,6 +297,7 @@ func (c *Conn) upgrade(node *url.URL, token string, wishes []string) error {
 		return errors.New("it is of an earlier release: upgrade the nodes first")
 	}
 	c.Greeting, err = readHello(c.Reader)
+	c.trips.handshake = time.Since(c.Asked)
 	c.RetainIdle, _ = time.ParseDuration(response.Header.Get(idleHeader) + "ms") // an earlier release gives none
 	c.Clocks, c.Ages = response.Header.Get(clockHeader) != "", response.Header.Get(agesHeader) != ""
 	c.Secret = response.Header.Get(secretHeader)

@@ -1,11 +1,13 @@
 package ingest
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/known"
 )
 
 // Calm hours, idle ones and overloads take turns. In an overload the node holds the stream back, and every frame waits.
@@ -44,4 +46,20 @@ func TestAnEmitLiesWithinItsSpanThoughClocksDriftInALongBacklog(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALinkThatBecomesSlowForGoodIsNeverTakenForDrift(t *testing.T) {
+	t.Parallel()
+	const delay = 300 * time.Millisecond
+	opened := time.Unix(1_700_000_000, 0)
+	stream := transit{opened: opened}
+	var broken error
+	for now := time.Second; now < time.Hour && broken == nil; now += time.Second {
+		events, arrived := []event.Event{{Age: 1}}, opened.Add(now+delay)
+		stream.note(now, arrived)
+		if stream.addTo(events, arrived); events[0].Age+events[0].Earlier < delay/2 {
+			broken = fmt.Errorf("after %v, the delay no longer counts", now)
+		}
+	}
+	known.Bug(t, broken, "the delay no longer counts")
 }

@@ -104,8 +104,9 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		return err
 	case clientproto.Clock:
 		defer s.recycleFrame(f)
-		written, err := clientproto.ReadNumber(f.payload)
-		st.transit.note(time.Duration(written)*time.Millisecond, st.conn.Arrived())
+		reading, err := clientproto.ReadClock(f.payload)
+		st.transit.note(reading.Written, st.conn.Arrived())
+		st.transit.noteTrips(reading)
 		return err
 	case clientproto.Writer, clientproto.Replies:
 		return st.passOn(kind, f)

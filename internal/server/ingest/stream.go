@@ -75,7 +75,7 @@ type Stream struct {
 }
 
 func newStream(s *Server, conn *poll.Conn, asked time.Time) *Stream {
-	st := &Stream{server: s, conn: conn, sender: request.Sender(s.lastSender.Add(1)), transit: transit{opened: asked}}
+	st := &Stream{server: s, conn: conn, sender: request.Sender(s.lastSender.Add(1)), transit: transit{opened: asked, greeting: time.Since(asked)}}
 	st.open, st.closed = context.WithCancel(context.Background())
 	st.flushNow = st.flush
 	st.setRation(minRation)

@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -29,6 +30,8 @@ type transit struct {
 	least, most, notedAt time.Duration
 	// waitsUntil is the time up to which frames may have waited for this node.
 	waitsUntil time.Duration
+	// way is the longest that the quickest frame may have taken, and greeting how long this node took over the handshake.
+	way, greeting time.Duration
 }
 
 // noteWait says that the stream is not being read as it comes.
@@ -44,6 +47,12 @@ func (t *transit) note(written time.Duration, arrived time.Time) {
 	}
 }
 
+func (t *transit) noteTrips(r clientproto.Reading) {
+	if t.way = min(r.Handshake-t.greeting, r.Answer); t.way < clientproto.NotableTrip {
+		t.way = 0
+	}
+}
+
 // addTo makes the waits and ages that some events state last until their arrival. What may have been a wait or drift counts only for triggers.
 func (t *transit) addTo(events []event.Event, arrived time.Time) {
 	if !t.known {
@@ -56,7 +65,7 @@ func (t *transit) addTo(events []event.Event, arrived time.Time) {
 			}
 		}
 	}
-	if unmeasured := t.most - t.least; unmeasured >= notableTransit {
+	if unmeasured := t.most - t.least + t.way; unmeasured >= notableTransit {
 		for i := range events {
 			events[i].Earlier += unmeasured
 		}

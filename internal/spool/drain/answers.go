@@ -110,7 +110,9 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 				l.progressed = l.progressed || a.Result != clientproto.Retry
 				continue
 			}
-			l.taking = false
+			if l.taking = false; l.conn.IsFar() {
+				l.conn.NoteAnswer(now - it.sentAt)
+			}
 			if took, timed := l.batchInterval.answered(number, now); timed {
 				l.drainer.answerTimes.add(took)
 			} else if l.deferrable && l.awaited(number, it) {

@@ -39,7 +39,8 @@ type Answer[T any] struct {
 	Item   T
 	Result clientproto.Result
 	Cause  string
-	left   int // its unanswered items
+	left   int       // its unanswered items
+	added  time.Time // if the node is far
 }
 
 func newStream[T any](conn *clientproto.Conn, host string) *Stream[T] {
@@ -85,6 +86,9 @@ func (s *Stream[T]) read() {
 // Add notes that the next items to be written are of one thing.
 func (s *Stream[T]) Add(thing T, items int) {
 	pending := &Answer[T]{Item: thing, left: items}
+	if s.Conn.IsFar() {
+		pending.added = time.Now()
+	}
 	for range items {
 		s.open[s.sent] = pending
 		s.sent++
@@ -118,7 +122,9 @@ func (s *Stream[T]) Match(answers []clientproto.Answer) (received []Answer[T]) {
 			if !ok {
 				continue
 			}
-			delete(s.open, number)
+			if delete(s.open, number); s.Conn.IsFar() {
+				s.Conn.NoteAnswer(time.Since(pending.added))
+			}
 			if a.Result != clientproto.Acked && pending.Result != clientproto.Retry {
 				pending.Result, pending.Cause = a.Result, a.Cause
 			}
