@@ -3,27 +3,34 @@ package check
 import "rove.example/rove/internal/model/verdict"
 
 // differences has the verdicts of one key that only one of two sets of rules has given so far.
+// What it reports is the difference of two plain runs, less the old verdicts on instances that the new rules have yet to decide.
 type differences map[verdict.Instance]unmatched
 
 type unmatched struct {
 	verdict.Verdict
 	isOld bool
+	// isToCome says that the history ends before the verdict, so that only its instance counts.
+	isToCome bool
 }
 
-func (d differences) add(v *verdict.Verdict, isOld bool, report func(now, was *verdict.Verdict)) {
-	other, found := d[v.Instance]
+func (d differences) add(u unmatched, report func(now, was *verdict.Verdict)) {
+	was, found := d[u.Instance]
 	if !found {
-		own := unmatched{v.Clone(), isOld}
-		d[own.Instance] = own
+		u.Verdict = u.Clone()
+		d[u.Instance] = u
 		return
 	}
-	delete(d, v.Instance)
+	delete(d, u.Instance)
+	now := u
+	if u.isOld {
+		now, was = was, u
+	}
 	switch {
-	case other.Outcome == v.Outcome && other.Reason == v.Reason:
-	case isOld:
-		report(new(other.Verdict), v)
-	default:
-		report(v, new(other.Verdict))
+	case now.isToCome:
+	case was.isToCome:
+		report(new(now.Verdict), nil)
+	case now.Outcome != was.Outcome || now.Reason != was.Reason:
+		report(new(now.Verdict), new(was.Verdict))
 	}
 }
 
@@ -33,9 +40,11 @@ func (d differences) flush(report func(now, was *verdict.Verdict), ended bool) {
 		if instance.Trigger.Seq == 0 && !ended {
 			continue
 		}
-		if delete(d, instance); u.isOld {
+		switch delete(d, instance); {
+		case u.isToCome:
+		case u.isOld:
 			report(nil, new(u.Verdict))
-		} else {
+		default:
 			report(new(u.Verdict), nil)
 		}
 	}

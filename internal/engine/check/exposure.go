@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -25,6 +26,9 @@ type Coverage struct {
 	// through is the time after which any event may be missing.
 	through time.Duration
 	breaks  []logBreak
+	// retentions are in order. No key was forgotten sooner than leastMemory after its last event.
+	retentions  []retention
+	leastMemory time.Duration
 }
 
 type logBreak struct {
@@ -48,7 +52,9 @@ func (c *Coverage) proofsAt(entity string, at time.Duration) (all [][]string) {
 }
 
 // NewCoverage returns one with no gap.
-func NewCoverage(through time.Time) *Coverage { return &Coverage{through: clockOf(through)} }
+func NewCoverage(through time.Time) *Coverage {
+	return &Coverage{through: clockOf(through), leastMemory: math.MaxInt64}
+}
 
 // AddGap says that events which arrived between two times may be missing.
 func (c *Coverage) AddGap(from, to time.Time) {

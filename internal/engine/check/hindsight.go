@@ -19,7 +19,7 @@ const (
 )
 
 func isHindsight(e *event.Event) bool {
-	return e.Type == SettledType || e.Type == UnheardType || e.Type == UnsettledType || e.Type == GaveUpType
+	return e.Type == SettledType || e.Type == UnheardType || e.Type == UnsettledType || e.Type == GaveUpType || e.Type == ExpiredType
 }
 
 // hindsight has the verdicts that are yet to come, in order.

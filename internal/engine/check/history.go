@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -56,7 +55,11 @@ type History struct {
 	judges []*judge // of Rules, and of Against
 	differ differences
 
-	exposure exposure
+	entity, key string
+	theirs      *rules.Entity // in force, or nil
+	theirWaits  map[*rules.Type]time.Duration
+	life        life
+	exposure    exposure
 	// The window's events are yet to be folded. They keep their arrivals, whatever their order.
 	window           []event.Event
 	arrivals         []time.Duration
@@ -82,7 +85,7 @@ type judge struct {
 // NewHistory returns one that reports verdicts, which are valid only during the call. Under Against, either may be nil.
 func NewHistory(ctx context.Context, b Backtest, report func(now, was *verdict.Verdict)) *History {
 	h := &History{Backtest: b, report: report, folder: newFolder(ctx), gaveUp: givingUp{}, judges: []*judge{{early: map[event.ID]bool{}}}}
-	if b.Against != nil {
+	if h.theirWaits = map[*rules.Type]time.Duration{}; b.Against != nil {
 		h.judges, h.differ = append(h.judges, &judge{isOld: true, early: map[event.ID]bool{}}), differences{}
 	}
 	return h
@@ -97,14 +100,20 @@ func (h *History) Monitor() *monitor.Monitor { return &h.judges[0].monitor }
 // Begin starts a key.
 func (h *History) Begin(entity, key string, c *Coverage) error {
 	h.begun, h.undecided, h.hindsight, h.exposure = false, false, h.hindsight[:0], exposure{Coverage: c, pending: h.Timeouts.Pending}
+	h.entity, h.key, h.theirs = entity, key, h.InForce.Entity(entity)
 	clear(h.gaveUp)
+	return h.beginLife()
+}
+
+func (h *History) beginLife() error {
+	h.life = life{}
 	for i, j := range h.judges {
-		j.rules, j.data, j.keySize = [...]*rules.Set{h.Rules, h.Against}[i].Entity(entity), append(j.data[:0], key...), int32(len(key))
+		j.rules, j.data, j.keySize = [...]*rules.Set{h.Rules, h.Against}[i].Entity(h.entity), append(j.data[:0], h.key...), int32(len(h.key))
 		if j.hash = uint64(i); j.rules == nil {
 			continue
 		}
 		clear(j.early)
-		if err := j.monitor.Load(j.rules, key, nil); err != nil {
+		if err := j.monitor.Load(j.rules, h.key, nil); err != nil {
 			return err
 		}
 		j.monitor.RunIn(monitor.InCluster)
@@ -142,17 +151,30 @@ func (h *History) End() (open bool, err error) {
 		return false, err
 	}
 	h.expire(h.exposure.through-timeoutLag, monitor.Forever)
-	maps.DeleteFunc(h.differ, func(instance verdict.Instance, u unmatched) bool { // the other set may have yet to give it
-		other := h.judges[1]
-		if u.isOld {
-			other = h.judges[0]
+	open = h.undecided || h.isOpen()
+	if j := h.judges[0]; len(h.differ) > 0 && j.rules != nil { // it may have yet to match an old verdict
+		h.folder.inHand = &j.slot
+		j.monitor.Expire(monitor.Forever)
+		for _, v := range j.monitor.Verdicts() {
+			h.differ.add(unmatched{Verdict: v, isToCome: true}, h.report)
 		}
-		return other.rules.Rule(instance.Rule) != nil && (h.exposure.last > h.exposure.through || other.monitor.Summary().Open)
-	})
+	}
+	h.endLife()
+	return open, h.folder.cancelled()
+}
+
+func (h *History) endLife() {
 	h.differ.flush(h.report, true)
 	h.folder.attic.close()
 	h.folder.attic = attic{}
-	return h.undecided || h.isOpen(), h.folder.cancelled()
+}
+
+// renew takes the key for new at a time.
+func (h *History) renew(now time.Duration) error {
+	h.endLife()
+	h.exposure = exposure{Coverage: h.exposure.Coverage, pending: h.exposure.pending, born: now, first: now, last: now}
+	h.gaveUp.forgetAll(now)
+	return h.beginLife()
 }
 
 func (h *History) isOpen() bool {
@@ -170,7 +192,14 @@ func (h *History) foldFirst(count int) error {
 		h.expire(min(h.fired[i], h.exposure.through-timeoutLag), h.heard[i])
 		if isHindsight(&h.window[i]) {
 			h.hindsight.add(h.window[i:], h.arrivals[i:])
-		} else if err := h.take(&h.window[i], now); err != nil {
+			continue
+		}
+		if h.isForgotten(i) {
+			if err := h.renew(now); err != nil {
+				return err
+			}
+		}
+		if err := h.take(&h.window[i], now); err != nil {
 			return err
 		}
 		if len(h.differ) > 0 && !h.isOpen() {
@@ -212,6 +241,7 @@ func (h *History) lookAhead() {
 }
 
 func (h *History) take(e *event.Event, now time.Duration) error {
+	h.live(e, now)
 	crossed := h.exposure.admit(e, now)
 	e.Emitted = min(e.Emitted, now)
 	for _, j := range h.judges {
@@ -285,25 +315,24 @@ func (h *History) expire(until, heard time.Duration) {
 
 // settlesAsCluster is false if the rules try out another "settle".
 func (h *History) settlesAsCluster(entity *rules.Entity) bool {
-	theirs := h.InForce.Entity(entity.Name)
-	return theirs == nil || theirs.Settle == entity.Settle
+	return h.theirs == nil || h.theirs.Settle == entity.Settle
 }
 
 func (h *History) give(j *judge, now time.Duration) {
 	verdicts := j.monitor.Verdicts()
 	for i := range verdicts {
 		v := &verdicts[i]
+		h.life.busyUntil = max(h.life.busyUntil, now)
 		if now < clockOf(h.Since) || j.early[v.Trigger] {
 			continue
 		}
 		v.UnixMilli = epoch.Add(now).UnixMilli()
-		switch h.exposure.weigh(v, j.rules, now); {
-		case now > h.exposure.through && v.Outcome == verdict.Inconclusive: // what it lacks may be yet to come
-			h.undecided = h.undecided || v.Trigger.Seq > 0
-		case h.Against == nil:
+		h.exposure.weigh(v, j.rules, now)
+		isToCome := now > h.exposure.through && v.Outcome == verdict.Inconclusive // what it lacks may yet arrive
+		if h.undecided = h.undecided || isToCome && v.Trigger.Seq > 0; h.Against != nil {
+			h.differ.add(unmatched{*v, j.isOld, isToCome}, h.report)
+		} else if !isToCome {
 			h.report(v, nil)
-		case now <= h.exposure.through: // after that, only one of the two may have been decided
-			h.differ.add(v, j.isOld, h.report)
 		}
 	}
 }

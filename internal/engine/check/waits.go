@@ -34,11 +34,16 @@ func (g givingUp) forget(before time.Duration) {
 	maps.DeleteFunc(g, func(id event.ID, at time.Duration) bool { return id.Seq > 0 && at < before })
 }
 
+// forgetAll also forgets the key's own.
+func (g givingUp) forgetAll(before time.Duration) {
+	maps.DeleteFunc(g, func(_ event.ID, at time.Duration) bool { return at < before })
+}
+
 // waitAsCluster is due before a deadline fires. With no verdict in sight, an event waits for all those that are. The cluster may
 // have had other rules then, so that is renewed only for as long as a backlog can prolong a wait.
 func (h *History) waitAsCluster(j *judge) {
 	j.unweighed = monitor.Forever
-	theirs, summary := h.InForce.Entity(j.rules.Name), j.monitor.Summary()
+	theirs, summary := h.theirs, j.monitor.Summary()
 	if theirs == nil || !summary.Waiting {
 		return
 	}

@@ -25,7 +25,9 @@ type Roster struct {
 	Family   uint64           `json:"family,string"`
 	Cluster  uint64           `json:"cluster,string"`
 	Timeouts cluster.Timeouts `json:"timeouts"`
-	Rules    uint64           `json:"rules_version"`
+	// Retentions has the timeouts of each entity that has its own, and under "" those of the others. Format 6 has none.
+	Retentions map[string]cluster.Timeouts `json:"retentions,omitempty"`
+	Rules      uint64                      `json:"rules_version"`
 	// RulesTag is that of cluster.Settings. It also shows a restore that kept the identity.
 	RulesTag uint64 `json:"rules_tag,string"`
 	// LastNode is the highest id that has been given. They count from 1.

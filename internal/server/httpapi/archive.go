@@ -63,6 +63,10 @@ func (s *Server) getArchiveNodes(*http.Request) (any, error) {
 	}
 	roster := schema.Roster{Family: view.Family(), Cluster: view.Cluster, Timeouts: view.Timeouts, LastNode: standing.LastNode}
 	roster.Rules, roster.RulesTag = uint64(len(view.Rules)), view.RulesTag
+	roster.Retentions = map[string]cluster.Timeouts{"": view.Timeouts}
+	for _, r := range view.Retentions {
+		roster.Retentions[r.Entity] = view.TimeoutsOf(r.Entity)
+	}
 	for i := range view.Nodes {
 		n := &view.Nodes[i]
 		roster.Nodes = append(roster.Nodes, schema.RosterNode{ID: n.ID, Name: n.Name, Working: n.Working(), Incarnation: n.Incarnation, Displaced: n.Displaced})

@@ -54,16 +54,19 @@ type Config struct {
 
 // resume is what the archiver needs to go on from a commit.
 type resume struct {
-	Cluster    uint64                   `json:"cluster,string"`
-	RosterAt   time.Time                `json:"roster_at,omitzero"`
-	LastNode   cluster.NodeID           `json:"last_node"`
-	Nodes      map[cluster.NodeID]*node `json:"nodes"`
-	Logs       map[string]watchedLog    `json:"logs,omitempty"`
-	Held       []half                   `json:"held,omitempty"`
-	Verdicts   string                   `json:"verdicts"`
-	VerdictsAt time.Time                `json:"verdicts_at,omitzero"`
-	Rules      uint64                   `json:"rules"`
-	RulesTag   uint64                   `json:"rules_tag,omitzero,string"`
+	Cluster  uint64                   `json:"cluster,string"`
+	RosterAt time.Time                `json:"roster_at,omitzero"`
+	LastNode cluster.NodeID           `json:"last_node"`
+	Nodes    map[cluster.NodeID]*node `json:"nodes"`
+	Logs     map[string]watchedLog    `json:"logs,omitempty"`
+	// Retentions is that of the last roster, and Shortest has the shortest of all rosters.
+	Retentions retentions `json:"retentions,omitempty"`
+	Shortest   retentions `json:"shortest,omitempty"`
+	Held       []half     `json:"held,omitempty"`
+	Verdicts   string     `json:"verdicts"`
+	VerdictsAt time.Time  `json:"verdicts_at,omitzero"`
+	Rules      uint64     `json:"rules"`
+	RulesTag   uint64     `json:"rules_tag,omitzero,string"`
 	// RulesAt is the time of the last change. After a restore, versions come again, so it Rereads them all up to a later one.
 	RulesAt time.Time `json:"rules_at,omitzero"`
 	Rereads bool      `json:"rereads,omitzero"`

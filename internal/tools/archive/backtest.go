@@ -165,6 +165,7 @@ func (b *Backtest) weighGaps(jobs []job) {
 			}
 		}
 		b.archive.addBreaks(p, coverage)
+		p.addRetentions(coverage)
 		b.coverage = append(b.coverage, coverage)
 	}
 	slices.SortFunc(b.Gaps, func(g, h Gap) int { return cmp.Or(g.From.Compare(h.From), strings.Compare(g.String(), h.String())) })
@@ -254,6 +255,8 @@ func (r *jobReader) parseMark(line []byte, a *arrival) error {
 		}
 	case v.Reason == verdict.MissingEvent:
 		a.Entity, a.Key, a.Type = v.Entity, v.Key, check.GaveUpType
+	case v.Reason == verdict.Expired:
+		a.Entity, a.Key, a.Type = v.Entity, v.Key, check.ExpiredType
 	default:
 		a.Entity, a.Key, a.Type = v.Entity, v.Key, check.SuspectedType
 	}

@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"rove.example/rove/internal/engine/check"
 	"rove.example/rove/internal/engine/explain"
@@ -31,6 +33,10 @@ func (b *Backtest) Explain(ctx context.Context, a *Archive, entity, key string) 
 	}
 	if len(arrivals) == 0 {
 		return nil, explain.ErrNoEvents
+	}
+	if earlier := len(arrivals) - history.LastLife(); earlier > 0 { // as in the cluster, a key that was used again shows its last use
+		arrivals = arrivals[earlier:]
+		given = slices.DeleteFunc(given, func(v verdict.Verdict) bool { return time.UnixMilli(v.UnixMilli).Before(arrivals[0].At.Add(-strayBy)) })
 	}
 	in := explain.InputOf(history.Monitor(), key, arrivals, given)
 	in.Missed = history.MetGap()

@@ -32,7 +32,7 @@ func newRecording(t *testing.T, dir string, part cluster.Part) *recording {
 	w, err := openWriter(dir, &hour{Family: 7, Part: part}, dawn)
 	must(t, err)
 	t.Cleanup(w.closeFiles)
-	w.Timeouts = cluster.Timeouts{Pending: 30 * time.Second, RetainIdle: 720 * time.Hour}
+	w.Timeouts = cluster.Timeouts{Pending: 30 * time.Second, Retain: 24 * time.Hour, RetainIdle: 720 * time.Hour}
 	r := &recording{T: t}
 	r.writer = w
 	return r
@@ -230,14 +230,14 @@ func TestRepeatsAreKnownForAGenerationAcrossRestarts(t *testing.T) {
 		must(t, err)
 		s.most = 3
 		for earlier := max(next-3, 0); earlier <= next; earlier++ {
-			if isNew, _ := s.add(identity{byte(earlier)}, ticks{}); isNew != (earlier == next) {
+			if isNew, _ := s.add(identity{byte(earlier)}, ticks{}, 0); isNew != (earlier == next) {
 				t.Fatalf("at %d, %d is taken wrongly", next, earlier)
 			}
 		}
 		must(t, s.sync())
 		s.tidy()
 		committed := at
-		s.add(identity{byte(next + 1)}, ticks{}) // which no commit counts
+		s.add(identity{byte(next + 1)}, ticks{}, 0) // which no commit counts
 		must(t, s.sync())
 		at = committed
 	}

@@ -56,6 +56,8 @@ type hour struct {
 	Clock    []stretch          `json:"clock,omitempty"`
 	Files    map[stream]*extent `json:"files"`
 	Timeouts cluster.Timeouts   `json:"timeouts"`
+	// Retentions has the longest that the hour's rosters have shown.
+	Retentions retentions `json:"retentions,omitempty"`
 	// Marks counts the verdicts that a backtest needs.
 	Marks  int64  `json:"marks"`
 	Resume resume `json:"resume"`

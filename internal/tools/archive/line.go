@@ -113,6 +113,6 @@ func (p *lineParser) parse(line []byte, a *arrival) error {
 
 // isMark reports whether a verdict may rest on something that the cluster knew beside the events.
 func isMark(v *verdict.Verdict) bool {
-	return v.Settled || v.Reason == verdict.Unsure || v.Reason == verdict.MissingEvent || v.Entity == event.ProcessEntity ||
+	return v.Settled || v.Reason == verdict.Unsure || v.Reason == verdict.MissingEvent || v.Reason == verdict.Expired || v.Entity == event.ProcessEntity ||
 		v.Rule == verdict.Monitor && v.Message == monitor.SuspectedMessage
 }

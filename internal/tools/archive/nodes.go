@@ -69,6 +69,7 @@ func (a *archiver) takeRoster(r *schema.Roster, at time.Time) error {
 		}
 	}
 	a.takeLogs(r, at)
+	a.takeRetentions(r)
 	a.Timeouts, s.Cluster, s.LastNode, s.RosterAt = r.Timeouts, r.Cluster, r.LastNode, at
 	return nil
 }
@@ -211,7 +212,7 @@ func (a *archiver) takeEntry(e *entry) error {
 	if e.Type == event.AnswerType {
 		return a.writeEvent(a.halves.join(&e.arrival, e.encoded))
 	}
-	switch isNew, isEarlier := a.seen.add(e.id, ticks{tickOf(e.at.UnixMilli()), tickOf(e.emitted())}); {
+	switch isNew, isEarlier := a.seen.add(e.id, ticks{tickOf(e.at.UnixMilli()), tickOf(e.emitted())}, a.repeatsWithin(e.Entity)); {
 	case isNew && e.HasReferences():
 		return a.writeEvent(a.halves.join(&e.arrival, e.encoded))
 	case isNew:

@@ -75,13 +75,16 @@ func (s *seen) read(generation, most int) (ids map[identity]ticks, count int, er
 	return ids, count, nil
 }
 
-// add reports whether the identity is new, or else has only had later times of either kind.
-func (s *seen) add(id identity, now ticks) (isNew, isEarlier bool) {
+// add reports whether the identity is new, or else has only had later times of either kind. Only arrivals within a span are of one event.
+func (s *seen) add(id identity, now ticks, span tick) (isNew, isEarlier bool) {
 	first, found := s.newer[id]
 	if !found {
 		first, found = s.older[id]
 	}
-	if found {
+	if found && first.arrived-now.arrived > span {
+		return true, false
+	}
+	if found = found && now.arrived-first.arrived <= span; found {
 		if now.arrived-first.arrived >= 0 && now.emitted-first.emitted >= -stampJitter {
 			return false, false
 		}

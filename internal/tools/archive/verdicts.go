@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"encoding/binary"
 	"time"
 
 	"rove.example/rove/internal/model/request"
@@ -18,7 +19,8 @@ type verdictRun struct {
 
 func (r *verdictRun) add(v *verdict.Verdict, line []byte) {
 	id := v.BinaryID()
-	id[0] ^= byte(v.Outcome) // after a restore, an instance may be judged again
+	// An instance is judged again after a restore, and on a key that is used again.
+	binary.LittleEndian.PutUint64(id[:], binary.LittleEndian.Uint64(id[:])^uint64(v.UnixMilli)<<8^uint64(v.Outcome))
 	if r.lines, r.ids = append(append(r.lines, line...), '\n'), append(r.ids, identity(id[:])); isMark(v) {
 		r.marks++
 	}
@@ -67,7 +69,7 @@ func (a *archiver) readVerdicts(query apiclient.Query, run *verdictRun) error {
 
 func (a *archiver) takeVerdicts(run verdictRun, cursor string, at time.Time) error {
 	for line := range bytes.Lines(run.lines) {
-		if isNew, _ := a.seen.add(run.ids[0], ticks{}); isNew {
+		if isNew, _ := a.seen.add(run.ids[0], ticks{}, 0); isNew {
 			if err := a.write(verdicts, line); err != nil {
 				return err
 			}

@@ -87,7 +87,7 @@ func newWorld(t *testing.T) *world {
 func (w *world) serveRoster(out http.ResponseWriter, _ *http.Request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	roster := schema.Roster{Family: w.family, Cluster: w.family, LastNode: cluster.NodeID(len(w.nodes)), Timeouts: cluster.Timeouts{Pending: time.Second, RetainIdle: time.Hour}}
+	roster := schema.Roster{Family: w.family, Cluster: w.family, LastNode: cluster.NodeID(len(w.nodes)), Timeouts: cluster.Timeouts{Pending: time.Second, Retain: time.Hour, RetainIdle: time.Hour}}
 	roster.Rules, roster.RulesTag = uint64(len(w.puts)), w.rulesTag
 	for _, m := range w.nodes {
 		if m.Working = m.log != nil; !m.forgotten {

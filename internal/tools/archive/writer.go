@@ -127,6 +127,7 @@ func (w *writer) nextHour(now time.Time) {
 	w.Previous, w.Start = w.Start, later(now.UTC().Truncate(time.Second), w.Start.Add(time.Second))
 	w.stem = filepath.Join(w.dir, w.Start.Format(stemLayout)+"."+partName(w.Part))
 	w.Earliest, w.Latest, w.Gaps, w.Breaks, w.Clock, w.Files, w.Marks = time.Time{}, time.Time{}, []Gap{}, nil, nil, map[stream]*extent{}, 0
+	w.Retentions = w.Resume.Retentions
 }
 
 // write appends one line.
