@@ -143,6 +143,7 @@ func (s *scene) do(words []string) {
 //
 //	home stalls        its syncs hang, until it "syncs"
 //	home dies          for good
+//	home ticks         waits for that, so that no tick falls in the next command
 //	backup campaigns   as it does once hosts appeal to it
 //	backup leads       the hosts send to it from now on
 //	witness shows      its tables
@@ -152,6 +153,10 @@ func (s *scene) doAt(n *sim.Node, verb string, args []string) {
 		n.StickDisk(verb == "stalls")
 	case "dies":
 		n.PowerOff()
+	case "ticks":
+		for before := n.Ticks; n.Ticks == before; {
+			s.Run(100 * time.Microsecond)
+		}
 	case "campaigns":
 		n.Campaign(0)
 	case "leads":
