@@ -27,8 +27,8 @@ type cursorState struct {
 	Format   int    `json:"format"`
 	Outcomes string `json:"outcomes"`
 	Cursor   string `json:"cursor"`
-	// PastLoss says that the cursor has gone past a loss, so verdicts may come again.
-	PastLoss bool `json:"past_loss,omitempty"`
+	// LostAt is when the cursor last went past a loss, in Unix milliseconds. From then on, verdicts may come again.
+	LostAt int64 `json:"lost_at,omitempty"`
 }
 
 func openCursorFile(path string, outcomes verdict.Outcomes) (*cursorFile, error) {

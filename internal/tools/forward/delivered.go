@@ -2,36 +2,44 @@ package forward
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 )
 
 // After a 410, the cluster can give verdicts again. So the forwarder keeps their digests.
 // A digest covers the outcome too, since an instance that was judged again has the same id and may be news.
+// It ends with the verdict's time, since a key that has been forgotten and is used again has the same ids as well.
 
 const (
-	digestBytes = 16
+	hashBytes, digestBytes = 10, 16
 	// digestsPerFile is how many the newer of two files takes before it replaces the older.
 	digestsPerFile = 1 << 20
 )
 
 type digest [digestBytes]byte
 
-func digestOf(v *verdict.Verdict) digest {
+func digestOf(v *verdict.Verdict) (d digest) {
 	id := v.BinaryID()
-	return digestOfText(append(id[:], byte(v.Outcome)))
+	sum := sha256.Sum256(append(id[:], byte(v.Outcome)))
+	binary.BigEndian.PutUint64(d[digestBytes-8:], uint64(v.UnixMilli))
+	copy(d[:hashBytes], sum[:])
+	return d
 }
 
-func digestOfText(text []byte) digest {
-	sum := sha256.Sum256(text)
-	return digest(sum[:])
+func (d digest) unixMilli() int64 {
+	return int64(binary.BigEndian.Uint64(d[digestBytes-8:]) % (1 << (8 * (digestBytes - hashBytes))))
 }
 
 func (d digest) compare(other digest) int { return bytes.Compare(d[:], other[:]) }
@@ -39,15 +47,36 @@ func (d digest) compare(other digest) int { return bytes.Compare(d[:], other[:])
 // digests is a sorted list.
 type digests []digest
 
-func (d digests) has(v verdict.Verdict) bool {
+// find reports whether a verdict has been delivered. If not, it returns the time of the last before it with its id and outcome, if there is one.
+func (d digests) find(v *verdict.Verdict) (earlier int64, found, alike bool) {
 	if len(d) == 0 {
-		return false
+		return 0, false, false
 	}
-	_, found := slices.BinarySearchFunc(d, digestOf(&v), digest.compare)
-	if !found { // files from before format 6 have digests of the whole text
-		_, found = slices.BinarySearchFunc(d, digestOfText(verdict.AppendJSON(nil, new(v.Bare()))), digest.compare)
+	own := digestOf(v)
+	i, found := slices.BinarySearchFunc(d, own, digest.compare)
+	if found || i == 0 || !bytes.Equal(d[i-1][:hashBytes], own[:hashBytes]) {
+		return 0, found, false
 	}
-	return found
+	return d[i-1].unixMilli(), false, true
+}
+
+// withoutRepeats leaves out the verdicts that were delivered, and those that a restore at about lostAt has had judged again.
+// A key is remembered for at least its retention, so only a verdict within that of the first is surely such a one.
+func (c *Config) withoutRepeats(ctx context.Context, verdicts []verdict.Verdict, known digests, lostAt int64) []verdict.Verdict {
+	retention := sync.OnceValue(func() schema.Cluster {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		cluster, _ := c.Cluster.Cluster(ctx) // with no answer, a repeat is delivered
+		return cluster
+	})
+	return slices.DeleteFunc(verdicts, func(v verdict.Verdict) bool {
+		earlier, found, alike := known.find(&v)
+		if !alike || earlier > lostAt+clockSlack.Milliseconds() {
+			return found
+		}
+		cluster := retention()
+		return v.UnixMilli-earlier < cmp.Or(cluster.RetainMSOf[v.Entity], cluster.RetainMSOf[""], cluster.RetainMS)
+	})
 }
 
 // delivered is the files of digests. They are not synced: a lost digest only repeats a verdict.

@@ -50,6 +50,10 @@ func TestAReaderGetsNoVerdictAgainThatALaterRestoreBringsBack(t *testing.T) {
 	}
 	var restored atomic.Bool
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/cluster" {
+			fmt.Fprint(w, `{"retain_ms":1000}`)
+			return
+		}
 		after := r.URL.Query().Get("after")
 		if after == "1" && restored.Load() {
 			http.Error(w, `{"code":"cursor_gone","error":"the cluster was restored","cursor":"2"}`, http.StatusGone)
@@ -97,8 +101,8 @@ func TestTheDigestsAreBoundedAndOutliveATornWrite(t *testing.T) {
 	known, err := files.read()
 	must(t, err)
 	for i := range 30 {
-		if want := 10 <= i && i < 25; known.has(*violation(i)) != want {
-			t.Errorf("verdict %d is known: %v", i, !want)
+		if _, found, _ := known.find(violation(i)); found != (10 <= i && i < 25) {
+			t.Errorf("verdict %d is known: %v", i, found)
 		}
 	}
 }

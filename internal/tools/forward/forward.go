@@ -33,6 +33,8 @@ const (
 	remindInterval = time.Minute
 	// endsPerReminder is how often in that time the cluster is asked for resolutions.
 	endsPerReminder = 6
+	// clockSlack is how far the time that a node gives a verdict or a reopening may be from this machine's.
+	clockSlack = 10 * time.Minute
 )
 
 // Receiver is where verdicts go.
@@ -149,14 +151,14 @@ func (c *Config) follow(ctx context.Context, file *cursorFile, loss error) error
 		if err := c.reportLoss(ctx, refused, fmt.Errorf("%w: it goes on with all that is left", loss)); err != nil {
 			return err
 		}
-		file.state.PastLoss = true
+		file.state.LostAt = time.Now().UnixMilli()
 		if err := file.advance(query.After); err != nil {
 			return err
 		}
 	}
 	sent := deliveredBeside(c.CursorFile)
 	var known digests
-	if file.state.PastLoss {
+	if file.state.LostAt != 0 {
 		var err error
 		if known, err = sent.read(); err != nil {
 			return err
@@ -170,7 +172,7 @@ func (c *Config) follow(ctx context.Context, file *cursorFile, loss error) error
 			}
 		}
 		verdicts, cursor := takeRound(first, items)
-		verdicts = slices.DeleteFunc(verdicts, known.has)
+		verdicts = c.withoutRepeats(ctx, verdicts, known, file.state.LostAt)
 		if err := c.deliver(ctx, verdicts); err != nil {
 			return err
 		}

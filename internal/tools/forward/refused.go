@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/durable"
 )
@@ -18,10 +20,10 @@ import (
 // refusedDir has a file for each verdict or notice that the receiver keeps failing, so that it holds up no other and is not lost.
 func (c *Config) refusedDir() string { return c.CursorFile + ".refused" }
 
-// setAside returns once the body is on disk.
+// setAside returns once the body is on disk. A file's name stands for its body, since a restore or a reused key can give one id several.
 func (c *Config) setAside(id string, body []byte, refusal error) error {
 	dir := c.refusedDir()
-	path := filepath.Join(dir, id+".json")
+	path := filepath.Join(dir, fmt.Sprintf("%s-%016x.json", id, xxhash.Sum64(body)))
 	c.Log.Error("the receiver keeps failing a delivery, which is set aside and tried again", "file", path, "error", refusal)
 	err := os.MkdirAll(dir, 0o700)
 	if err == nil {

@@ -18,12 +18,8 @@ import (
 
 // A stream gives each verdict once, so the forwarder searches for the "*" verdicts that a new cause has opened again.
 
-const (
-	// reopenedSlack is how far each search looks behind the last, since a reopening has the time of one node's clock.
-	reopenedSlack = 10 * time.Minute
-	// searchRests is how many times as long as a search took the forwarder then rests, up to remindInterval. It may read all marks.
-	searchRests = 4
-)
+// searchRests is how many times as long as a search took the forwarder then rests, up to remindInterval. It may read all marks.
+const searchRests = 4
 
 // reopenings says which have been delivered.
 type reopenings struct {
@@ -55,7 +51,7 @@ func (c *Config) deliverReopened(ctx context.Context, r *reopenings) error {
 		return nil
 	}
 	began, whole := time.Now().UnixMilli(), true
-	filter := request.Filter{Rule: verdict.Monitor, Outcomes: 1 << verdict.Inconclusive, Reopened: max(min(r.searched, began)-reopenedSlack.Milliseconds(), 1)}
+	filter := request.Filter{Rule: verdict.Monitor, Outcomes: 1 << verdict.Inconclusive, Reopened: max(min(r.searched, began)-clockSlack.Milliseconds(), 1)}
 	maps.DeleteFunc(r.sent, func(_ string, at int64) bool { return at < filter.Reopened })
 	var took time.Duration
 	defer func() { sleep(ctx, min(searchRests*took, remindInterval)) }()

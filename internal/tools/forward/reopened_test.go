@@ -88,7 +88,7 @@ func TestAWebhookGetsEachReopeningOnce(t *testing.T) {
 	c, n, got := forwardingAMark(t, func(url string) (Receiver, error) { return NewWebhook(url, "") })
 	runUntil(t, c, "the mark is delivered", func() bool { return storedCursor(c) == 1 })
 	before := len(got.all())
-	n.resolve("", "state_lost", time.Now().Add(-reopenedSlack/2)) // while the forwarder is down, by a clock that is behind
+	n.resolve("", "state_lost", time.Now().Add(-clockSlack/2)) // while the forwarder is down, by a clock that is behind
 	enough := n.searches.Load() + 5
 	runUntil(t, c, "it has searched a few times", func() bool { return n.searches.Load() >= enough })
 	if posts := got.all(); len(posts) != before+1 || posts[before][0] == posts[0][0] || !strings.Contains(posts[before][1], `"reopened":{"note":"state_lost"`) {
