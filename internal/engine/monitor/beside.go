@@ -37,11 +37,17 @@ func (s settler) lookBeside() {
 			s.seekKnot(rule, role.Term)
 		}
 	}
-	for i, h := range d.open() {
-		if s.work.Visit(1); seeking.Has(h.rule) && h.trigger.seq > 0 && h.content < spoiled && c.beside.Has(h.fact) {
-			s.sayNeighbour(len(s.history.facts))
-			s.fill(d.released+i, spoiled, verdict.Inconclusive, verdict.Unordered)
-		}
+	if len(seeking) == 0 || len(d.open()) == 0 {
+		return
+	}
+	s.indexHolds()
+	var beside []int
+	for rule := range seeking.Members() {
+		beside = s.takeBeside(beside, s.rules.Rules[rule])
+	}
+	for _, i := range beside {
+		s.sayNeighbour(len(s.history.facts))
+		s.fill(i, spoiled, verdict.Inconclusive, verdict.Unordered)
 	}
 }
 

@@ -39,6 +39,8 @@ type doubtState struct {
 	holds    []hold
 	released int             // how many of them have been
 	unfilled map[holdKey]int // those whose instances may yet give a verdict
+	// heldBytes is about the size of the open holds' records, and liveHolds counts those that may give a live rule's verdict.
+	heldBytes, liveHolds int
 }
 
 type doubtStatus struct {
@@ -229,6 +231,8 @@ func appendFacts(b []byte, facts bitset.Set) []byte {
 // holdOverhead is about the size of a hold's records without their texts.
 const holdOverhead = 32
 
+func (h *hold) size() int { return holdOverhead + len(h.record) + len(h.message) }
+
 // decode reads one of the records above.
 func (s settler) decode(r *codec.Reader, tag byte) {
 	d, start := &s.doubts, s.offset(r)-1
@@ -302,6 +306,15 @@ func (s settler) decodeHold(r *codec.Reader) {
 		d.unfilled = map[holdKey]int{}
 	}
 	d.unfilled[h.holdKey], d.holds = len(d.holds), append(d.holds, h)
+	s.tally(&h, 1)
+}
+
+// tally adds an open hold to the counts, or takes it off.
+func (s settler) tally(h *hold, sign int) {
+	s.doubts.heldBytes += sign * h.size()
+	if h.content != void && !s.rules.Rules[h.rule].Shadow {
+		s.doubts.liveHolds += sign
+	}
 }
 
 func (s settler) decodeFill(r *codec.Reader) {
@@ -312,8 +325,9 @@ func (s settler) decodeFill(r *codec.Reader) {
 	}
 	h := &d.holds[i]
 	s.garbage += len(h.message)
+	s.tally(h, -1)
 	h.content, h.outcome, h.reason, h.message = holdContent(r.Below(int(void)+1)), verdict.Outcome(r.Below(verdict.NumOutcomes)), readReason(r), r.View()
-	if h.content == asRecorded {
+	if s.tally(h, 1); h.content == asRecorded {
 		delete(d.unfilled, h.holdKey)
 	}
 }
@@ -330,7 +344,8 @@ func (s settler) decodeRelease(r *codec.Reader) {
 	}
 	delete(d.unfilled, h.holdKey)
 	d.released++
-	s.garbage += holdOverhead + len(h.record) + len(h.message)
+	s.garbage += h.size()
+	s.tally(h, -1)
 }
 
 // compact follows the records of the facts and the waiters.

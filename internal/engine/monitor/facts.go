@@ -74,6 +74,8 @@ type derived struct {
 	subjects []*subjectNotes
 	indexed  int // how many instances the trigger indexes cover
 	values   []rules.Value
+	// indexedHolds is how many holds the indexes of those cover.
+	indexedHolds int
 
 	// The rest is scratch memory.
 	scratch, triggers search.Iterator
@@ -85,6 +87,7 @@ type derived struct {
 type subjectNotes struct {
 	epoch     uint64
 	triggers  triggerIndex
+	holds     holdIndex
 	stamps    stamps
 	outsiders order.Selection
 }
@@ -94,7 +97,7 @@ func (d *derived) reset() {
 	d.values = d.values[:0]
 }
 
-func (d *derived) forgetNotes() { d.epoch, d.indexed = d.epoch+1, 0 }
+func (d *derived) forgetNotes() { d.epoch, d.indexed, d.indexedHolds = d.epoch+1, 0, 0 }
 
 func (m *Monitor) notesOn(rule *rules.Rule) *subjectNotes {
 	d, subject := &m.derived, m.rules.Subject(rule)
@@ -106,7 +109,7 @@ func (m *Monitor) notesOn(rule *rules.Rule) *subjectNotes {
 	}
 	n := d.subjects[subject]
 	if n.epoch != d.epoch {
-		n.epoch, n.stamps = d.epoch, stamps{}
+		n.epoch, n.stamps, n.holds = d.epoch, stamps{}, holdIndex{}
 		n.triggers.reset()
 		n.outsiders.Reset()
 	}

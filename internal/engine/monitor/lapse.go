@@ -162,7 +162,7 @@ func (m *Monitor) lapse(reason verdict.Reason, message string) {
 
 // mayRemember reports whether there is room for a source's lapses. They may use what others must leave.
 func (m *Monitor) mayRemember(source string) bool {
-	return (len(m.history.sources) < maxKnownSources || m.history.find(source) != none) && len(m.log)-m.garbage+len(source)+recordOverhead <= promisedBytes
+	return (len(m.history.sources) < maxKnownSources || m.history.find(source) != none) && m.size()+len(source)+recordOverhead <= promisedBytes
 }
 
 // addNotice keeps of a dropped event only that its source has got so far. It then counts as merely missing.

@@ -45,9 +45,21 @@ const (
 // largeLog is the size from which a log grows by doubling.
 const largeLog = 1 << 20
 
+// fileHoldBytes is the room of a file's holds, which none leaves before its end. No node stores or sends them, so they take none of the state's.
+const fileHoldBytes = maxLog / 4
+
+// size is how much of its room the state uses.
+func (m *Monitor) size() int {
+	size := len(m.log) - m.garbage
+	if m.setting == InFile {
+		size -= min(m.doubts.heldBytes, fileHoldBytes)
+	}
+	return size
+}
+
 // fits reports whether the state has room for n more bytes.
 func (m *Monitor) fits(n int) bool {
-	size := len(m.log) - m.garbage + n
+	size := m.size() + n
 	return size <= m.history.room*maxBytes && m.pieces.Bytes()/m.history.room <= maxPieceBytes || m.events <= promisedEvents && size <= promisedBytes
 }
 

@@ -55,7 +55,7 @@ func (m *Monitor) noteTardy(in verdict.Instance, news lateness) {
 	switch {
 	case known != none:
 		m.setLateness(known, m.tardy[known].lateness|news)
-	case m.setting >= InFormat6 && len(m.log)-m.garbage+len(in.Trigger.Source) < maxBytes/2: // it must not take the room that verdicts depend on
+	case m.setting >= InFormat6 && m.size()+len(in.Trigger.Source) < maxBytes/2: // it must not take the room that verdicts depend on
 		if live == maxTardy {
 			m.setLateness(oldest, 0)
 		}

@@ -246,7 +246,7 @@ func (s settler) noteRoot() {
 
 // maySettle reports whether a trigger that doubt leaves undecided is to be judged as if it were sure.
 func (s settler) maySettle(rule *rules.Rule) bool {
-	return s.tracksDoubtOf(rule) && !s.isMarked() && (s.doubts.raised == 0 || len(s.log)-s.garbage < maxBytes/2) // holds must not take the room that verdicts depend on
+	return s.tracksDoubtOf(rule) && !s.isMarked() && (s.doubts.raised == 0 || s.size() < maxBytes/2) // holds must not take the room that verdicts depend on
 }
 
 // judgeAgain does so for the current event, and returns whether it has an instance.
