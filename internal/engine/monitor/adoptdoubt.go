@@ -113,7 +113,7 @@ func (s settler) adopt(a *adoption) {
 func (s settler) leaveDebts(a *adoption) {
 	d := &s.doubts
 	for i, x := range d.rules {
-		if heir := a.Heirs[i]; a.Old.Rules[i].Shadow || heir != nil && !heir.Shadow || s.setting < InCluster {
+		if heir := a.Heirs[i]; a.Old.Rules[i].Shadow || heir != nil && !heir.Shadow || s.setting == InFormat5 || s.setting == InFormat6 {
 			continue
 		}
 		if len(x.anchors) > 0 {

@@ -55,7 +55,7 @@ func (m *Monitor) noteTardy(in verdict.Instance, news lateness) {
 	switch {
 	case known != none:
 		m.setLateness(known, m.tardy[known].lateness|news)
-	case m.setting >= InFormat6 && m.size()+len(in.Trigger.Source) < maxBytes/2: // it must not take the room that verdicts depend on
+	case m.setting.notesLateAnswers() && m.size()+len(in.Trigger.Source) < maxBytes/2: // it must not take the room that verdicts depend on
 		if live == maxTardy {
 			m.setLateness(oldest, 0)
 		}
@@ -72,7 +72,7 @@ func (m *Monitor) setLateness(i int, next lateness) {
 // seekTardy is due for an event that surely matches what a rule waits for. One that is counted must be the latest fact.
 func (m *Monitor) seekTardy(role *rules.Role) {
 	counted := m.latestCounted(role)
-	late := m.setting >= InFormat6 && m.MayBeLate(max(m.current.emitted, counted))
+	late := m.setting.notesLateAnswers() && m.MayBeLate(max(m.current.emitted, counted))
 	if len(m.tardy) == 0 && !late {
 		return
 	}

@@ -31,15 +31,18 @@ type Setting uint8
 const (
 	// InFile settles doubt only under an explicit "settle", when Expire is given Forever.
 	InFile Setting = iota
+	// InCluster judges as a cluster does today.
+	InCluster
 	// InFormat5 is a cluster in which release 5a0151f3 may yet run the state. No doubt settles there.
 	InFormat5
 	// InFormat6 is one in which 13add524 may. A key takes over no debt there.
 	InFormat6
-	// InCluster judges as a cluster does today.
-	InCluster
 	// InFormat7 also gives its "*" verdict again for each new cause. Its home publishes none of those, but reopens the first.
 	InFormat7
 )
+
+// notesLateAnswers reports whether a monitor remembers its overdue instances.
+func (s Setting) notesLateAnswers() bool { return s != InFile && s != InFormat5 }
 
 // RunIn holds until the next Load, which sets InFile.
 func (m *Monitor) RunIn(s Setting) { m.setting = s }
