@@ -23,6 +23,8 @@
 //   - begin, import (with name, text): Makes a flow from nothing, or from a token.
 //   - fork, join (with name): Starts a branch of the flow, or ends and joins one.
 //   - emit (with key, type): Emits an event.
+//   - job (with steps), only in a language that forks: A child emits on each step's key, and ends with no flush. If a step's text
+//     is "daemon", it first closes all descriptors.
 //   - export, absorb (with text): Gives the flow's token, or adds one to the flow.
 //   - call (with name, text, bytes): Starts a GET of the URL in text, and does not wait. With bytes it is a POST of unknown
 //     length, which begins with that many.

@@ -1,7 +1,6 @@
 package kit
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
@@ -39,6 +39,16 @@ func ringsIn(dir string) []string {
 	return rings
 }
 
+func hasHeader(dir string, fits func(ring.Header) bool) bool {
+	for _, path := range ringsIn(dir) {
+		data, _ := os.ReadFile(path) // what has gone has no header
+		if h, err := ring.ParseHeader(data); err == nil && fits(h) {
+			return true
+		}
+	}
+	return false
+}
+
 func need(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -47,7 +57,7 @@ func need(t *testing.T, err error) {
 }
 
 func deleteFiles(t *testing.T, spool string) {
-	files, err := filepath.Glob(spool + "/*")
+	files, err := filepath.Glob(spool + "/[^.]*")
 	need(t, err)
 	for _, file := range files {
 		_ = os.Remove(file) // its writer or a drainer may have been first
@@ -142,14 +152,7 @@ func TestARingThatFoundNoRoomGetsItsFileLater(t *testing.T) {
 		a := startAgent(t, command, "ROVE_SPOOL="+spool)
 		emitOn(t, a, "waiting")
 		empty()
-		await(t, "a file with the event", func() bool {
-			for _, path := range ringsIn(spool) {
-				data, _ := os.ReadFile(path) // it is read again
-				h, err := ring.ParseHeader(data)
-				return err == nil && !h.InMemory && bytes.Contains(data, []byte("waiting"))
-			}
-			return false
-		})
+		await(t, "a file with the event", func() bool { return hasHeader(spool, func(h ring.Header) bool { return !h.InMemory }) })
 		a.end(t, syscall.SIGKILL)
 		node.Drain(t, spool)
 		await(t, "the event", func() bool { return hasKey(node, "waiting") })
@@ -159,10 +162,17 @@ func TestARingThatFoundNoRoomGetsItsFileLater(t *testing.T) {
 func TestADrainerFindsAProgramThatHasRoomOnlyForItsHeader(t *testing.T) {
 	inEachPump(t, func(t *testing.T, command []string) {
 		node, spool := streamtest.Start(t, 1), smallSpool(t, 4<<20)
-		fill(t, spool, 1<<20)
+		empty := fill(t, spool, 1<<20)
 		node.Drain(t, spool)
-		emitOn(t, startAgent(t, command, "ROVE_SPOOL="+spool), "cramped")
+		a := startAgent(t, command, "ROVE_SPOOL="+spool)
+		emitOn(t, a, "cramped")
 		await(t, "the event", func() bool { return hasKey(node, "cramped") })
+		empty()
+		await(t, "the block's move to the file", func() bool {
+			emitOn(t, a, "roomy")
+			time.Sleep(300 * time.Millisecond) // so that no new block begins
+			return hasHeader(spool, func(h ring.Header) bool { return !h.InMemory })
+		})
 	})
 }
 
@@ -288,6 +298,27 @@ func TestAnAdoptionSendsNoBlockThatIsFree(t *testing.T) {
 		if await(t, "the dead ring's event", func() bool { return hasKey(node, "left") }); sent.Load() > 500_000 {
 			t.Errorf("%d bytes were sent for two small events", sent.Load())
 		}
+	})
+}
+
+func TestAnAdoptionLeavesItsProgressInTheFile(t *testing.T) {
+	inEachPump(t, func(t *testing.T, command []string) {
+		node, spool := streamtest.Start(t, 1), streamtest.Spool(t)
+		env := []string{"ROVE_URL=" + node.URL, "ROVE_SPOOL=" + spool}
+		node.SetDown(true)
+		a := startAgent(t, command, env...)
+		emitBulk(t, a, 10)
+		emitOn(t, a, "last")
+		a.end(t, syscall.SIGKILL)
+		node.SetPolicy(func(e *event.Event) clientproto.Result {
+			if e.Key == "last" {
+				return streamtest.Silence
+			}
+			return clientproto.Acked
+		})
+		node.SetDown(false)
+		emitOn(t, startAgent(t, command, env...), "next")
+		await(t, "a stored progress", func() bool { return hasHeader(spool, func(h ring.Header) bool { return h.Progress.Free > 500_000 }) })
 	})
 }
 

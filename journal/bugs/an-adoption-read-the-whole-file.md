@@ -6,4 +6,4 @@
 
 **Fix.** It sends the header and then only the blocks that are not free, and reads each when the socket has taken the last. It stores each progress in the file, and gives up only after 30 s with no movement. [The design](../adoption-by-pumps.md) has the other options.
 
-The test is `TestAnAdoptionSendsNoBlockThatIsFree`.
+The tests are `TestAnAdoptionSendsNoBlockThatIsFree` and `TestAnAdoptionLeavesItsProgressInTheFile`.

@@ -8,7 +8,7 @@
 | Two killed workers had filled `/dev/shm`, and no later start delivered their rings. | The search belonged to the ring's file, for which they left no room. | The place is known apart from the file. |
 | A job ran while its node restarted, so its ring lay in `/dev/shm` itself. The node was another user, and the next start searched only the node's directory. | A pump searched only beside its own ring, and never while it had a local line. | It also searches for such strays, at its start too, and dials for them. |
 
-**A wrong guess.** One search after each fork seemed enough. It left 22 of 250 jobs waiting, since the last children were still alive when it came.
+**A wrong guess.** One search after each fork seemed enough. The last child is still alive when that comes. And a node of `13add524` takes only 13 such rings a second, so a burst also needs the new node.
 
 **The same part.** An exiting Node.js process delivers the rings of its living worker threads, and removed them whatever those had emitted meanwhile. It now leaves a file that has changed since it was read. That was only read, and has no test.
 

@@ -151,10 +151,11 @@ export class Pump implements Keeper {
     }
   }
 
-  /** A drainer that has the file needs no name for it. */
+  /** A drainer that has the file needs no name for it, and could take a block that is under way for missing. */
   #mend(): void {
     this.#ring.file?.mend();
     if (!this.#local && !this.ledger.isOver) this.#ring.mend();
+    if (!this.#local || this.ledger.isSettled) this.#ring.storeBlocks();
   }
 
   /** A progress that moves in the file is as good as an answer, and the next tick is left out. */

@@ -105,10 +105,14 @@ export class Ring {
     }
   }
 
-  /** Makes the file anew if no drainer could find it, and moves the blocks that are in memory there. */
+  /** Makes the file anew if no drainer could find it. */
   mend(): void {
     if (this.file && !this.file.isLinked) this.#leaveFile(this.file);
     if (!this.file) this.#makeFile();
+  }
+
+  /** Moves those that are in memory to the file, as far as that has room. */
+  storeBlocks(): void {
     for (const [number, block] of this.inMemory > 0 ? this.#blocks : []) {
       if (typeof block === "number") continue;
       const slot = this.#findSlot();

@@ -75,6 +75,15 @@ class Steps:
     def do_emit(self, step):
         client.emit("parcel", step.key, step.type)
 
+    def do_job(self, step):
+        if not (child := os.fork()):
+            for part in step.steps:
+                if part.text == "daemon":
+                    os.closerange(3, 1024)
+                client.emit("parcel", part.key, "scanned")
+            os._exit(0)
+        assert os.waitpid(child, 0)[1] == 0
+
     def do_export(self, _):
         return client.export()
 

@@ -195,6 +195,8 @@ class Pump:
             self._ledger.store_drops()
             if not (self._local or self._ledger.is_over):  # a drainer that has the file needs no name for it
                 self._ring.mend()
+            if not self._local or self._ledger.is_settled:  # or else that could take a block under way for missing
+                self._ring.store_blocks()
             if self._skips_poll():
                 return
         for line in list(self._lines):

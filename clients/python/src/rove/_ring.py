@@ -97,11 +97,14 @@ class Ring:
         return None
 
     def mend(self) -> None:
-        """Makes the file anew if no drainer could find it, and moves the blocks that are in memory there."""
+        """Makes the file anew if no drainer could find it."""
         if self.file and not self.file.is_linked():
             self.leave_file()
         if not self.file:
             self._make_file()
+
+    def store_blocks(self) -> None:
+        """Moves those that are in memory to the file, as far as that has room."""
         for number, (memory, _) in sorted(self._blocks.items()) if self.in_memory else ():
             if isinstance(memory, bytearray):
                 if not (slot := self._find_slot()):

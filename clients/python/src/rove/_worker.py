@@ -2,6 +2,9 @@
 
 import multiprocessing.pool
 import pickle
+import sys
+import threading
+import traceback
 from collections.abc import Callable
 from typing import Any
 
@@ -9,7 +12,7 @@ _NO_MORE = {pickle.dumps(None, protocol) for protocol in range(pickle.HIGHEST_PR
 
 
 def around_each_task(before: Callable[[], None], after: Callable[[], None]) -> bool:
-    """Returns False unless this is such a worker. It changes only the worker's own ends of the pool's queues."""
+    """Returns whether this is such a worker, and has no task. It changes only its own ends of the pool's queues."""
     process: Any = multiprocessing.current_process()
     if process._target is not multiprocessing.pool.worker:  # type: ignore[attr-defined]
         return False
@@ -27,4 +30,5 @@ def around_each_task(before: Callable[[], None], after: Callable[[], None]) -> b
         send(result)
 
     reader.recv_bytes, writer.send_bytes = receive_task, send_result
-    return True
+    frames = traceback.walk_stack(sys._current_frames().get(threading.main_thread().ident or 0))
+    return not any(frame.f_code is process._target.__code__ and frame.f_locals.get("task") for frame, _ in frames)

@@ -165,6 +165,7 @@ final class Pump implements Line.Keeper {
       settings.errors().report(RoveException.Code.CONNECTION, "the ring has lost its socket: " + e);
     }
     if (local == null && !ledger.isOver()) ring.mend(); // a drainer that has the file needs no name for it
+    if (local == null || ledger.isSettled()) ring.storeBlocks(); // or else that could take a block under way for missing
   }
 
   /** A progress that moves in the file is as good as an answer, and the next tick is left out. */

@@ -84,7 +84,7 @@ final class Ring {
     }
   }
 
-  /** Makes the file anew if no drainer could find it, and moves the blocks that are in memory there. */
+  /** Makes the file anew if no drainer could find it. */
   void mend() {
     if (file != null && !file.isLinked()) {
       look();
@@ -92,6 +92,10 @@ final class Ring {
       close();
     }
     if (file == null) makeFile();
+  }
+
+  /** Moves those that are in memory to the file, as far as that has room. */
+  void storeBlocks() {
     if (inMemory == 0) return;
     for (Map.Entry<Long, ByteBuffer> block : slots.entrySet()) {
       if (block.getValue().isDirect()) continue;
