@@ -106,10 +106,10 @@ func (k *keeping) depositOf(id cluster.NodeID) *deposit {
 	return k.held[id]
 }
 
-// receiveChange passes over one from a process that the view does not name, which sends it again if it still runs.
+// receiveChange passes over one from a process or a format that the view does not have. That is sent again if its process still runs.
 func (n *Node) receiveChange(m Moment, from cluster.NodeID, in *codec.Reader) {
 	c := readChange(in)
-	if node := m.View.Node(from); in.Err() != nil || node == nil || node.Incarnation != c.incarnation {
+	if node := m.View.Node(from); in.Err() != nil || node == nil || node.Incarnation != c.incarnation || m.View.Format < cluster.SeventhFormat {
 		return
 	}
 	n.keeping.depositOf(from).take(&c, m.Now)

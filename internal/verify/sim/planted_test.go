@@ -498,8 +498,8 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsLeaveNoEventBehindARollCall"},
 	},
 	{
-		name: "a-restart-forgets-its-senders", file: "protocol/watermark/keeping.go",
-		old: "if m.Now-stored.LastAlive < finishedFor {", with: "if m.Now-stored.LastAlive < finishedFor && !PLANTED {",
+		name: "a-restart-forgets-its-senders", file: "protocol/watermark/entries.go",
+		old: "if r.finished.has(digest) {", with: "if r.finished.has(digest) || PLANTED && heirOf == 0 {",
 		tests: []string{"TestRandomFaultsLeaveNoEventBehindARollCall"},
 	},
 	{
