@@ -65,3 +65,16 @@ func TestNoticesLeaveTheRoomThatIsFreedToEvents(t *testing.T) {
 	eventually(t, "the buffer's events have their answers", func() bool { return c.Stats().Buffered == 0 })
 	eventually(t, "an event has room in the empty buffer", func() bool { return !emit("next") })
 }
+
+func TestAClientWithNoURLLeavesADrainerThatHasNoNodeForAnother(t *testing.T) {
+	t.Parallel()
+	down, node, spool := streamtest.Start(t, 1), streamtest.Start(t, 2), streamtest.Spool(t)
+	down.Drain(t, spool)
+	c := start(t, client.Options{Spool: spool})
+	c.Emit(t.Context(), "parcel", "P1", "paid")
+	flush(c)
+	down.SetDown(true)
+	node.Drain(t, spool)
+	c.Emit(t.Context(), "parcel", "P1", "released")
+	flush(c)
+}

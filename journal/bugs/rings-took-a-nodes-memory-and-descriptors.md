@@ -4,6 +4,6 @@
 
 **Cause.** Each ring and each line had a bound, and their sum had none. Every drainer of a directory also kept a line to every Go program.
 
-**Fix.** [One budget](../one-budget-for-all-rings.md). A drainer locks a Go ring before it connects, as for the others.
+**Fix.** [One budget](../one-budget-for-all-rings.md). A drainer locks a Go ring before it connects, as for the others. One with no URL is the exception, since its writer chooses among its drainers, and takes their connections one at a time.
 
 **Test.** `TestStalledRingsStayWithinTheirPoolAndStopNoOther`, `TestEveryRecordOutlivesDrainersWithLittleRoom`, `TestAPumpGetsLittleRoomButEnoughForAnyRecord`, `TestRingsThatWaitHoldNoDescriptorAndKeepDoubtsFromSettling` and `TestOneDrainerAtATimeHasALineToAWriterWithItsOwn`.

@@ -80,6 +80,9 @@ func (c *candidate) identify(ctx context.Context) error {
 	return nil
 }
 
+// relays reports whether the writer asks its drainers for streams. It chooses among them, and hears from them of a refused token, so that needs no lock.
+func (c *candidate) relays() bool { return c.identity.OwnDrainer && c.identity.Address == "" }
+
 // try serves the ring for as long as it may.
 func (c *candidate) try(ctx context.Context) error {
 	if c.identity == nil {
@@ -88,7 +91,7 @@ func (c *candidate) try(ctx context.Context) error {
 		}
 	}
 	nodes, refusal := c.route(c.identity)
-	if refusal != nil && (!c.identity.OwnDrainer || c.identity.Address != "") {
+	if refusal != nil && !c.relays() {
 		return refusal
 	}
 	var s seat
@@ -113,11 +116,10 @@ func (c *candidate) try(ctx context.Context) error {
 			}
 		})
 	}
-	return errors.Join(c.serve(ctx, f, dead, nodes, refusal), refusal)
+	return errors.Join(c.serve(ctx, f, dead, nodes), refusal)
 }
 
 // open returns the file if it is this drainer's to serve now, and has a seat. It takes one if it must.
-// A writer with no address and a refused token is served with no lock, only to be told so.
 func (c *candidate) open(s *seat, refusal error) (_ *ringFile, dead bool, _ error) {
 	c.seats.door.Lock()
 	defer c.seats.door.Unlock()
@@ -125,14 +127,14 @@ func (c *candidate) open(s *seat, refusal error) (_ *ringFile, dead bool, _ erro
 	if err != nil {
 		return nil, false, err
 	}
-	if f.inode != c.inode || refusal == nil && !f.lock() {
+	if f.inode != c.inode || !c.relays() && !f.lock() {
 		f.Close()
 		return nil, false, nil
 	}
 	dead = f.isDead()
 	needy := dead || c.identity.Address == ""
 	switch {
-	case dead && refusal != nil, !dead && c.foreign.Load():
+	case dead && (refusal != nil || !f.lock()), !dead && c.foreign.Load():
 	case c.seats.take(s, int(f.Fd()), dead, needy && refusal == nil):
 		return f, dead, nil
 	case needy && refusal == nil:
@@ -142,7 +144,7 @@ func (c *candidate) open(s *seat, refusal error) (_ *ringFile, dead bool, _ erro
 	return nil, dead, err
 }
 
-func (c *candidate) serve(ctx context.Context, f *ringFile, dead bool, nodes []drain.Node, refusal error) error {
+func (c *candidate) serve(ctx context.Context, f *ringFile, dead bool, nodes []drain.Node) error {
 	if dead {
 		return c.agent.serveFile(ctx, f, nodes, nil)
 	} else if !c.identity.OwnDrainer {
@@ -152,7 +154,7 @@ func (c *candidate) serve(ctx context.Context, f *ringFile, dead bool, nodes []d
 	defer cancel()
 	r := &relay{identity: c.identity, route: c.route}
 	dead = f.follow(following, func(conn net.Conn) {
-		if c.identity.Address == "" {
+		if c.relays() {
 			r.serve(following, conn)
 			return
 		}
@@ -161,7 +163,7 @@ func (c *candidate) serve(ctx context.Context, f *ringFile, dead bool, nodes []d
 			cancel()
 		})
 	})
-	if nodes, err := c.route(c.identity); dead && err == nil && refusal == nil {
+	if nodes, err := c.route(c.identity); dead && err == nil && f.lock() {
 		return c.agent.serveFile(ctx, f, nodes, nil)
 	}
 	return nil
