@@ -11,6 +11,9 @@
 | before | 5.2 ms | 6,073 |
 | with the results kept | 1.6 ms | 3,037 |
 | and no needless renumbering | 0.12 ms | 14 |
+| and no table of all types, and no look-up of each rule by name | 0.016 ms | 14 |
+
+The cores' load varied, so only the allocations compare exactly. On real nodes, 29,600 events a second now fall to 12,800, since each key's adoption is also a commit of its own.
 
 **Cost.** Each node may keep up to eight pairs of an entity's versions in memory after their last key has gone. A key with events that are not ready still visits every rule.
 

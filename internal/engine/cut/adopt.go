@@ -36,10 +36,13 @@ func (p *Past) Adopt(a *rules.Succession) {
 // renumberShares gives each share the uncertainties that its rules had. A new rule may have borrowed the facts of any.
 func (p *Past) renumberShares(a *rules.Succession) {
 	var from [shareBits]shareSet
+	for i, heir := range a.Heirs {
+		if heir != nil {
+			from[heir.Share%shareBits] |= shareOf(a.Old.Rules[i])
+		}
+	}
 	for _, rule := range a.New.Rules {
-		if was := a.Old.Rule(rule.Name); was != nil && a.Heirs[was.Index] != nil {
-			from[rule.Share%shareBits] |= shareOf(was)
-		} else {
+		if !a.Continues(rule) {
 			from[rule.Share%shareBits] = p.allShares()
 		}
 	}

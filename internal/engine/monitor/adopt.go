@@ -72,7 +72,7 @@ type adoption struct {
 	*Monitor
 	*rules.Succession
 	lastFold       time.Duration
-	descents       []rules.Descent // by old type
+	descents       map[int32]rules.Descent // by old type
 	waiterDescents map[*rules.Type]rules.Descent
 	unaware        bitset.Set // of the new rules
 	missesTriggers bitset.Set // likewise
@@ -173,18 +173,19 @@ func (a *adoption) markForNew(rule *rules.Rule, why string) {
 
 // plan reports false if the adoption would write too much.
 func (a *adoption) plan() bool {
-	a.descents = make([]rules.Descent, len(a.Old.Types))
+	a.descents = map[int32]rules.Descent{}
 	size, growth := a.planWaiters()
 	for f, fact := range a.history.facts {
-		d := &a.descents[fact.typ]
-		if d.Type == nil {
-			*d = a.DescentOf(a.typeOf(f))
+		d, known := a.descents[fact.typ]
+		if !known {
+			d = a.DescentOf(a.typeOf(f))
 			d.Roles = d.Roles[:a.format.keptOf(d.Type).Span]
+			a.descents[fact.typ] = d
 		}
 		if growth += min(len(d.Roles), inlineTerms) + len(d.Slots) - len(a.typeOf(f).Paths); fact.marks != 0 {
 			growth -= min(a.format.keptOf(a.typeOf(f)).Span, inlineTerms)
 		}
-		size += a.rewrittenBytes(*d, a.pieceAt(fact.values, a.typeOf(f)), int(fact.marksPiece)-1)
+		size += a.rewrittenBytes(d, a.pieceAt(fact.values, a.typeOf(f)), int(fact.marksPiece)-1)
 	}
 	return size <= adoptionBytes && (size+growth <= 0 || a.fits(size+growth))
 }

@@ -75,7 +75,7 @@ func (m *Monitor) appendLostTriggers(l lostDeadlines) []byte {
 // moveLostDeadlines keeps two things true: no live rule's deadline for a lost trigger is before the bound, and no such trigger
 // came before the bound less the longest "within" of any rule. The second gives a deadline to a rule that is new, or was on trial.
 func (a *adoption) moveLostDeadlines() {
-	if a.lost.due == Forever {
+	if a.lost.due == 0 || a.lost.due == Forever {
 		return
 	}
 	longest := a.Old.LongestWithin()
