@@ -15,6 +15,8 @@ from ._settings import Settings, port_of
 _LISTENING = "0A"
 _PROVISIONAL = 0o1700
 """Its sticky bit tells a drainer that no operator has made the directory."""
+_SEEN_LISTENING: set[tuple[int, int]] = set()
+"""Users and their ports, so that a forked child need not read the tables of sockets again."""
 
 
 def address_of(settings: Settings) -> str:
@@ -50,8 +52,13 @@ def _users_listening_on(port: int) -> Iterator[int]:
 
 def _is_trusted(directory: str, port: int) -> bool:
     """Anyone can make a port's directory, and could then read the rings in it."""
-    owner = _owner_of_directory(directory)
-    return owner is not None and (owner in (0, os.geteuid()) or set(_users_listening_on(port)) == {owner})
+    if (owner := _owner_of_directory(directory)) is None:
+        return False
+    if owner not in (0, os.geteuid()) and (owner, port) not in _SEEN_LISTENING:
+        if set(_users_listening_on(port)) != {owner}:
+            return False
+        _SEEN_LISTENING.add((owner, port))
+    return True
 
 
 class Place:

@@ -64,9 +64,12 @@ class Pump:
     @property
     def is_drained(self) -> bool:
         """Whether another process reads all of the ring, or is the only one that can."""
-        file = self._ring.file
-        is_found = self._local or (not self._settings.nodes and file and file.is_linked())
-        return bool(is_found) and not self._ring.in_memory
+        return bool(self._local or (not self._settings.nodes and self._ring.file)) and not self._ring.in_memory
+
+    @property
+    def is_handed_over(self) -> bool:
+        """Whether that holds once this process has gone. It takes a system call, which an emit can't afford."""
+        return self.is_drained and bool(self._local or (self._ring.file and self._ring.file.is_linked()))
 
     @property
     def _has_lost_file(self) -> bool:

@@ -82,7 +82,7 @@ class Sender:
         if not self._deliver(deadline, self.ledger.end, may_hand_over):
             return False
         deadline = min(deadline, monotonic() + _FAREWELL_SECONDS)
-        if not (may_hand_over and self.pump.is_drained):
+        if not (may_hand_over and self.pump.is_handed_over):
             self._wait_until(self.pump.is_through, deadline)
             with LOCK:
                 is_heard = self.ledger.is_settled or not self.ledger.counts.connects
@@ -101,7 +101,7 @@ class Sender:
                 target = find_target()
                 self.pump.ask_for(self.ring.tail)
             return self.ring.progress.settled >= target or (
-                may_hand_over and target < math.inf and self.pump.is_drained
+                may_hand_over and target < math.inf and self.pump.is_handed_over
             )
 
         done = self._wait_until(is_done, deadline)
