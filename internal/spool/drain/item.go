@@ -45,8 +45,8 @@ const (
 	itemProbe           // is a frame of no notes
 	itemCount           // reports how many events the writer has dropped
 	itemTally           // reports how many the drainer has, and has no record
-	itemLoss            // says that records are missing
 	itemEnd             // says that the ring is delivered
+	itemLoss            // says that records are missing
 )
 
 // pooledBytes is the most room that a spare item keeps.

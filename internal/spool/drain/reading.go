@@ -218,7 +218,7 @@ func (s *Drainer) compact() {
 	if span > buffer/2+buffer/8 && span > uint64(l.live)+buffer/8 && s.remains == nil && s.charge() && (l.free() > s.movingUpTo || now > s.movingSince+movePatience) {
 		size := 0
 		for i := 0; i < len(l.entries) && size <= s.config.Buffer/16; i++ {
-			if it := l.entries[i].open; it != nil && it.kind < itemLoss {
+			if it := l.entries[i].open; it != nil && it.kind < itemEnd {
 				r := it.record()
 				bodies, size = append(bodies, r.AppendMoved(nil)), size+it.size()
 				s.movingUpTo, s.movingSince = l.entries[i].at, now
