@@ -22,6 +22,7 @@ func (r *relay) introduce(ctx context.Context) error {
 }
 
 // answerRoll is due after each step. Rows that wait for their entity's rules can be no part of any verdict.
+// A standby, to which a pooler may lead at any time, can't tell what the outbox has.
 func (r *relay) answerRoll(ctx context.Context) error {
 	l := r.link
 	if l.roll == nil {
@@ -37,7 +38,7 @@ func (r *relay) answerRoll(ctx context.Context) error {
 		Waits   bool
 	}
 	err := r.table.run(ctx, into(&found, `
-		SELECT last, EXISTS (SELECT FROM rove.outbox WHERE id <= last AND refused IS NULL AND entity NOT IN (SELECT unnest($2::text[])))
+		SELECT last, pg_is_in_recovery() OR EXISTS (SELECT FROM rove.outbox WHERE id <= last AND refused IS NULL AND entity NOT IN (SELECT unnest($2::text[])))
 		FROM (SELECT coalesce(nullif($1::bigint, -1), (SELECT max(id) FROM rove.outbox), 0) AS last) roll`, l.roll.lastRow, r.ruleless.names()))
 	if err != nil {
 		return err
