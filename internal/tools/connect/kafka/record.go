@@ -17,7 +17,8 @@ import (
 const (
 	tokenHeader = "Rove-Context"
 	// schemaPrefix is the length of what a schema registry's serializer puts before JSON: a zero byte and the schema's id.
-	schemaPrefix = 5
+	// Confluent's ids have four bytes, and Apicurio's may have eight.
+	schemaPrefix, longSchemaPrefix = 5, 9
 )
 
 // inputNames are what CEL can read of a record.
@@ -68,10 +69,12 @@ func checkJSON(value []byte) []byte {
 	if value == nil {
 		return []byte("null")
 	}
-	if len(value) > schemaPrefix && value[0] == 0 {
-		value = value[schemaPrefix:]
+	if len(value) <= schemaPrefix || value[0] != 0 {
+		return event.CheckJSON(value)
+	} else if checked := event.CheckJSON(value[schemaPrefix:]); checked != nil {
+		return checked
 	}
-	return event.CheckJSON(value)
+	return event.CheckJSON(value[min(longSchemaPrefix, len(value)):])
 }
 
 // appendText appends a JSON string, or null for bytes that are absent or not text.
