@@ -46,14 +46,32 @@ func (m *Monitor) earlierGenerations(edges []place, name string) []place {
 	return edges[:named+len(needed)]
 }
 
-// doubtIfBehind returns a new event, or an unsure copy of it if its log went back.
+// doubtIfBehind returns a new event, or an unsure copy of it if its log went back, or if it takes an old key for new.
 func (m *Monitor) doubtIfBehind(e *event.Event) *event.Event {
-	if !e.Resumes || e.Unsure || !m.logWentBack(e.Source, m.readRow(m.rowOf(processRows, processOf(e.Source)))) {
+	if e.Unsure || !m.startsAgain(e) && (!e.Resumes || !m.logWentBack(e.Source, m.readRow(m.rowOf(processRows, processOf(e.Source))))) {
 		return e
 	}
 	unsure := *e
 	unsure.Unsure = true
 	return &unsure
+}
+
+// startsAgain reports whether an event is the gate before a key's first record since a break, although the key has had one from that log.
+// Its connector has only the record's type to tell a start by.
+func (m *Monitor) startsAgain(e *event.Event) bool {
+	if e.Type != event.JoinType {
+		return false
+	}
+	process := processOf(e.Source)
+	if !strings.HasPrefix(e.Source[len(process):], event.BreakGate) {
+		return false
+	}
+	for i := range m.history.generationsOf(process) {
+		if m.history.sources[i].top > 0 {
+			return true
+		}
+	}
+	return len(m.rowOf(processRows, process)) > 0
 }
 
 // logWentBack reports whether a new record comes after one with a higher offset. A connector sends a key's records in their order,

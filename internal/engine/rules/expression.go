@@ -29,13 +29,13 @@ func (in *input) extract(inputs Inputs) []byte {
 	return in.path.Extract(whole)
 }
 
-// ReadsNull reports whether the expression reads a null, an empty string or a field of a null input, and nothing that is absent.
+// ReadsNull reports whether the expression reads a null, an empty string or a field of a null input, and nothing that is absent or unknown.
 func (x *Expression) ReadsNull(inputs Inputs) (null bool) {
 	for _, in := range x.condition.inputs {
 		switch value := string(in.extract(inputs)); {
 		case value == "null", value == `""`, string(inputs(in.name)) == "null":
 			null = true
-		case value == "":
+		case value == "", value == UnknownJSON:
 			return false
 		}
 	}
@@ -45,7 +45,7 @@ func (x *Expression) ReadsNull(inputs Inputs) (null bool) {
 func (ev *Evaluator) bind(c *Condition, inputs Inputs) {
 	ev.values, ev.Args = ev.values[:0], ev.Args[:0]
 	for i := range c.inputs {
-		ev.values = append(ev.values, ParseValue(c.inputs[i].extract(inputs)))
+		ev.values = append(ev.values, parseInput(c.inputs[i].extract(inputs)))
 	}
 	for i := range ev.values {
 		ev.Args = append(ev.Args, &ev.values[i])
@@ -78,14 +78,17 @@ func (ev *Evaluator) Name(x *Expression, inputs Inputs) (string, error) {
 	return "", errors.New("the result must be a number, or a string that is not empty")
 }
 
-// AppendJSON appends the value of an expression.
+// AppendJSON appends the value of an expression. One that only names an unknown value passes that on.
 func (ev *Evaluator) AppendJSON(b []byte, x *Expression, inputs Inputs) ([]byte, error) {
 	ev.bind(x.condition, inputs)
 	v := ev.evaluate(x.condition)
-	if v.Missing() {
-		return b, ev.failure(x.condition)
+	if !v.Missing() {
+		return v.appendJSON(b)
 	}
-	return v.appendJSON(b)
+	if s := x.condition.shortcut; s != nil && s.form == inputForm && string(x.condition.inputs[s.input].extract(inputs)) == UnknownJSON {
+		return append(b, UnknownJSON...), nil
+	}
+	return b, ev.failure(x.condition)
 }
 
 // failure says why c has no usable value on ev.Args.
@@ -130,6 +133,8 @@ func appendBoxed(b []byte, boxed ref.Val) ([]byte, error) {
 		return append(b, "null"...), nil
 	case types.Timestamp, types.Duration:
 		return new(valueOf(boxed.ConvertToType(types.StringType))).appendJSON(b)
+	case partial:
+		return append(b, boxed.text...), nil
 	case traits.Mapper:
 		return appendEach(b, "{}", boxed, func(b []byte, key ref.Val) ([]byte, error) {
 			name, ok := key.(types.String)

@@ -8,6 +8,9 @@ import (
 // Unnumbered begins a generation that has no place among the others of its process, but for the order in which their events arrive.
 const Unnumbered = "~"
 
+// BreakGate begins the generation of the silent event that a connector puts before a key's first record since a break.
+const BreakGate = Unnumbered + "break@"
+
 // IsUnnumbered reports whether a source has such a generation.
 func IsUnnumbered(source string) bool {
 	i := strings.LastIndexByte(source, '#')

@@ -40,3 +40,18 @@ func (s *Server) Run(program string, args ...string) {
 		s.t.Fatalf("%s: %v: %s", program, err, out)
 	}
 }
+
+// Version returns the server's major version.
+func (s *Server) Version() (major int) {
+	s.t.Helper()
+	s.check(s.DB.QueryRow("SELECT current_setting('server_version_num')::int / 10000").Scan(&major))
+	return major
+}
+
+// Set changes a setting of the running server, and waits until that has taken it.
+func (s *Server) Set(name, value string) {
+	s.t.Helper()
+	s.Exec(fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value))
+	s.Exec("SELECT pg_reload_conf()")
+	s.Await(fmt.Sprintf("(SELECT) one WHERE current_setting('%s') = '%s'", name, value), 1)
+}

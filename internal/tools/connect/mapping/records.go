@@ -129,13 +129,16 @@ func (m *Mapper) Each(entries []*Entry, entities []string, inputs rules.Inputs, 
 			if err, unmarked = cmp.Or(err, unknown, invalid), unmarked || !valid; valid {
 				add(&m.event, at)
 			}
-		} else if err != nil && (!m.NullIsNoKey || !entry.key.ReadsNull(inputs)) {
+		} else if err != nil && (!m.NullIsNoKey || !entry.HasNullKey(inputs)) {
 			unmarked = true
 		}
 		failure = cmp.Or(failure, err)
 	}
 	return unmarked, failure
 }
+
+// HasNullKey reports whether an entry's key reads a null, and nothing that is absent or unknown.
+func (e *Entry) HasNullKey(inputs rules.Inputs) bool { return e.key.ReadsNull(inputs) }
 
 // Own is what a record says of its event, as far as an item names that.
 type Own struct {

@@ -14,16 +14,25 @@ import (
 // The invariant is that each table which has had a row was covered under one name since its creation, or since the last break.
 // The queries read only the catalog, so no lock on a table holds them up. See journal/bugs/tables-came-and-went-unseen.md.
 
+const firstUserOID = "16384"
+
 // census is what a publication covered at one time.
 type census struct {
 	// digest differs after any change, and settings after one to the publication itself.
 	digest, settings string
 	tables           map[uint32]member
+	// unread names the partitions and children of those tables whose rows the log lacks.
+	unread map[uint32]string
+	// outside has the database's other tables, unless the publication lists all of its own.
+	outside []uint32
+	coverage
 }
 
 type member struct {
 	// Named is the transaction that gave it its name, schema and owner, and Attached the one that made it a partition, or 0.
 	Named, Attached uint32
+	// Schema is the name of that, which can change with no trace in the table's own rows.
+	Schema string
 	// Written changes whenever the table may have been unlogged for a while.
 	Written uint32
 	// Native says that its creation did both, and Rewritten that it has another file since, as after a time of being unlogged.
@@ -50,15 +59,23 @@ func (db *server) published() string {
 	if db.version >= schemasVersion {
 		schemas = "ARRAY(SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = p.oid)"
 	}
-	const firstUserOID = "16384"
 	return `WITH RECURSIVE publication AS (SELECT p.*, p.xmin AS altered, ` + schemas + ` AS schemas FROM pg_publication p WHERE pubname = $1), ` +
 		withPartitions(`SELECT prrelid FROM pg_publication_rel JOIN publication p ON prpubid = p.oid
 			UNION SELECT c.oid FROM pg_class c, publication WHERE (SELECT puballtables OR schemas <> '{}' FROM publication)
 			AND c.oid >= `+firstUserOID+` AND relkind IN ('r', 'p') AND relpersistence = 'p' AND (puballtables OR relnamespace = ANY (schemas))`) + `,
 		members AS (SELECT tree.*, (SELECT xmin FROM pg_type WHERE oid = reltype)::text::int8 AS named,
-			coalesce((SELECT xmin FROM pg_inherits WHERE inhrelid = tree.oid AND relispartition)::text::int8, 0) AS attached, ` + written + ` AS written
-			FROM tree WHERE relpersistence = 'p') `
+			coalesce((SELECT xmin FROM pg_inherits WHERE inhrelid = tree.oid AND relispartition)::text::int8, 0) AS attached, ` + written + ` AS written,
+			(SELECT nspname FROM pg_namespace WHERE oid = relnamespace) AS schema
+			FROM tree WHERE relpersistence = 'p'),
+		kin (id) AS (SELECT inhrelid FROM members m JOIN pg_inherits i ON inhparent = m.oid WHERE relhassubclass AND NOT EXISTS (` + listedWithout + `)
+			UNION SELECT inhrelid FROM kin JOIN pg_inherits ON inhparent = id),
+		unread AS (SELECT c.oid FROM (SELECT id FROM kin EXCEPT SELECT oid FROM members WHERE relkind <> 'f') k JOIN pg_class c ON c.oid = id
+			WHERE relkind IN ('r', 'f') AND relpersistence <> 't') `
 }
+
+// listedWithout finds that m was listed with ONLY, since it already had the child in i, a row of pg_inherits.
+const listedWithout = `SELECT FROM pg_publication_rel r JOIN publication p ON prpubid = p.oid
+	WHERE m.relkind = 'r' AND prrelid = m.oid AND r.oid > inhrelid AND age(r.xmin) <= age(i.xmin) AND inhrelid NOT IN (SELECT id FROM ids)`
 
 // settingsAndDigest selects those of a census.
 func (db *server) settingsAndDigest() (settings, digest string) {
@@ -67,23 +84,75 @@ func (db *server) settingsAndDigest() (settings, digest string) {
 		schemas = ", ARRAY(SELECT oid FROM pg_publication_namespace WHERE pnpubid = p.oid ORDER BY 1)"
 	}
 	settings = `coalesce((SELECT concat_ws(' ', p.oid, altered, ARRAY(SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid ORDER BY 1)` + schemas + `) FROM publication p), '')`
-	return settings, `concat_ws(' ', hashtextextended(` + settings + `, 0), (SELECT sum(hashtextextended(concat_ws(' ', oid, named, attached, written), 0)) FROM members))`
+	return settings, `concat_ws(' ', hashtextextended(` + settings + `, 0), (SELECT sum(hashtextextended(concat_ws(' ', oid, named, attached, written, schema), 0)) FROM members),
+		(SELECT sum(hashtextextended(oid::text, 0)) FROM unread))`
 }
 
 // takeCensus tells a table's creation by the row in pg_depend that ties its type to it, which never changes.
 // A new name replaces that type's row, and ATTACH PARTITION replaces those of all columns.
-func (db *server) takeCensus(ctx context.Context, publication string) (c census, err error) {
+func (db *server) takeCensus(ctx context.Context, publication string) (*census, error) {
+	c := new(census)
 	settings, digest := db.settingsAndDigest()
-	err = db.ask(ctx, db.published()+`SELECT `+settings+`, `+digest+`, (SELECT coalesce(json_object_agg(m.oid, json_build_object(
-		'Named', named, 'Attached', attached, 'Written', written, 'Rewritten', relfilenode NOT IN (0, m.oid), 'Native', EXISTS (
+	err := db.ask(ctx, db.published()+`SELECT `+settings+`, `+digest+`, (SELECT coalesce(json_object_agg(m.oid, json_build_object(
+		'Named', named, 'Attached', attached, 'Schema', schema, 'Written', written, 'Rewritten', relfilenode NOT IN (0, m.oid), 'Native', EXISTS (
 			SELECT FROM pg_depend d, pg_type t WHERE classid = 'pg_type'::regclass AND objid = reltype AND deptype = 'i' AND t.oid = reltype AND t.xmin = d.xmin AND t.cmin = d.cmin
-			AND (attached = 0 OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = m.oid AND attnum > 0 AND a.xmin = d.xmin AND a.cmin = d.cmin))))), '{}') FROM members m)`,
-		[]any{publication}, &c.settings, &c.digest, &c.tables)
+			AND (attached = 0 OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = m.oid AND attnum > 0 AND a.xmin = d.xmin AND a.cmin = d.cmin))))), '{}') FROM members m),
+		(SELECT coalesce(json_object_agg(oid, oid::regclass::text), '{}') FROM unread),
+		ARRAY(SELECT c.oid FROM pg_class c, publication WHERE (puballtables OR schemas <> '{}') AND c.oid >= `+firstUserOID+` AND relkind IN ('r', 'p') AND relpersistence <> 't'
+			EXCEPT SELECT oid FROM members ORDER BY 1)`,
+		[]any{publication}, &c.settings, &c.digest, &c.tables, &c.unread, &c.outside)
+	c.coverage = coverage{c.summary(), c.rosterUpTo(slices.Max(slices.AppendSeq([]uint32{0}, maps.Keys(c.tables))))}
 	return c, err
 }
 
-// summary is what a cursor keeps, so that native tables may come and go while no connector runs.
-func (c census) summary() string {
+// coverage is what a cursor keeps of a census. It is short, and lets native tables be made, detached and dropped while no connector runs.
+type coverage struct {
+	// Published is the summary.
+	Published string `json:"published"`
+	// Roster is zero in a cursor of release 13add524.
+	Roster roster `json:"roster,omitzero"`
+}
+
+// roster has digests of the tables up to the Newest that was published. A table that leaves changes both Inside and Outside, and a dropped one only either.
+type roster struct {
+	Newest  uint32 `json:"newest"`
+	Inside  uint64 `json:"inside"`
+	Outside uint64 `json:"outside"`
+	Schemas uint64 `json:"schemas"`
+	Unread  uint64 `json:"unread"`
+}
+
+func (c *census) rosterUpTo(newest uint32) roster {
+	inside, schemas := []uint32{}, map[string]bool{}
+	for _, oid := range slices.Sorted(maps.Keys(c.tables)) {
+		if oid <= newest {
+			inside, schemas[c.tables[oid].Schema] = append(inside, oid), true
+		}
+	}
+	outside := slices.DeleteFunc(slices.Clone(c.outside), func(oid uint32) bool { return oid > newest })
+	digest := func(list any) uint64 { return xxhash.Sum64String(fmt.Sprint(list)) }
+	return roster{newest, digest(inside), digest(outside), digest(schemas), digest(slices.Sorted(maps.Keys(c.unread)))}
+}
+
+// continues reports whether only harmless changes can have led from what a cursor keeps to this census.
+func (c *census) continues(kept coverage) bool {
+	was := kept.Roster
+	if kept.Published != c.Published || was == c.Roster {
+		return kept.Published == c.Published
+	} else if was == (roster{}) {
+		return len(c.unread) == 0
+	}
+	now := c.rosterUpTo(was.Newest)
+	return (now.Inside == was.Inside || now.Outside == was.Outside) && now.Schemas == was.Schemas && now.Unread == was.Unread
+}
+
+// lacksMore reports whether a table is unread that was not before. That is a break even while it is blank, since nothing will tell of its rows.
+func (c *census) lacksMore(earlier *census) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(c.unread)), func(oid uint32) bool { return earlier.unread[oid] == "" })
+}
+
+// summary leaves out the native tables.
+func (c *census) summary() string {
 	sum := xxhash.New()
 	_, _ = sum.WriteString(c.settings) // which can't fail
 	for _, oid := range slices.Sorted(maps.Keys(c.tables)) {
@@ -95,10 +164,10 @@ func (c census) summary() string {
 }
 
 // suspects lists the tables that may have had rows which the log lacks, or gave under another name. A detached partition takes its later rows with it.
-func (c census) suspects(earlier census) (oids []uint32) {
+func (c *census) suspects(earlier *census) (oids []uint32) {
 	for oid, t := range c.tables {
 		was, known := earlier.tables[oid]
-		if !known && (!t.Native || t.Rewritten) || known && (t.Named != was.Named || t.Written != was.Written || t.Attached != was.Attached && t.Attached != 0) {
+		if !known && (!t.Native || t.Rewritten) || known && (t.Named != was.Named || t.Schema != was.Schema || t.Written != was.Written || t.Attached != was.Attached && t.Attached != 0) {
 			oids = append(oids, oid)
 		}
 	}

@@ -21,9 +21,11 @@ type cursor struct {
 	// Sent lies past every commit whose rows were sent, unless Open says that a reader may have sent more, which a standby may lack.
 	Sent int64 `json:"sent,omitempty"`
 	Open bool  `json:"open,omitempty"`
-	// Publication is its name, and Published the summary of its census.
+	// Publication is its name.
 	Publication string `json:"publication"`
-	Published   string `json:"published"`
+	coverage
+	// Upgraded is the Unix time at which a reader took over from release 13add524, until a row shows that its keys had another text.
+	Upgraded int64 `json:"upgraded,omitempty"`
 	// Seen has the kinds of events that rows have given, of the items that list no types.
 	Seen []rulebook.Unnamed `json:"seen,omitempty"`
 }
@@ -98,7 +100,9 @@ func resume(stored *cursor, f found) (c cursor, cause string, _ error) {
 		c.Sent = f.end
 	}
 	if cause != "" || stored == nil {
-		c.Published = f.published
+		c.coverage = f.census.coverage
+	} else if c.Roster == (roster{}) && c.Sent > 0 {
+		c.Upgraded = f.at.Unix()
 	}
 	c.Database, c.Timeline, c.Publication, c.Mapping = f.database, f.timeline, f.publication, f.mapping
 	return c, cause, nil

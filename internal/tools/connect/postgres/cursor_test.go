@@ -26,7 +26,7 @@ func TestANewTimelineIsABreakUnlessItHasAllThatWasSent(t *testing.T) {
 		{"it is no descendant", 150, false, nil, 100, true},
 	} {
 		stored := &cursor{Cursor: progress.Cursor{Offset: 200}, Database: "d", Timeline: 1, Sent: c.sent, Open: c.open}
-		got, cause, err := resume(stored, found{lineage: lineage{"d", 2, c.forks}, sighting: sighting{at: time.Now(), confirmed: 100, end: 300}})
+		got, cause, err := resume(stored, found{lineage: lineage{"d", 2, c.forks}, sighting: sighting{census: new(census), at: time.Now(), confirmed: 100, end: 300}})
 		if err != nil || got.Offset != c.wantOffset || (cause != "") != c.wantBreak || (got.BrokeAt != 0) != c.wantBreak {
 			t.Errorf("%s: %s, %q, %v", c.name, &got, cause, err)
 		}
@@ -43,7 +43,7 @@ func TestAKilledReadersSuccessorAnswersForAllThatItMayHaveSent(t *testing.T) {
 
 func TestASlotKeepsItsPublication(t *testing.T) {
 	stored := &cursor{Cursor: progress.Cursor{Offset: 200}, Database: "d", Timeline: 1, Publication: "old"}
-	f := found{lineage: lineage{"d", 1, nil}, sighting: sighting{confirmed: 200, end: 300}, publication: "new"}
+	f := found{lineage: lineage{"d", 1, nil}, sighting: sighting{census: new(census), confirmed: 200, end: 300}, publication: "new"}
 	if _, _, err := resume(stored, f); err == nil || !strings.Contains(err.Error(), "drop the slot") {
 		t.Errorf("the same slot gives %v", err)
 	}

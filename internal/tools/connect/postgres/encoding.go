@@ -18,7 +18,7 @@ var rawEncodings = map[string]encoding.Encoding{
 	"WIN1255": charmap.Windows1255, "WIN1256": charmap.Windows1256, "WIN1257": charmap.Windows1257, "WIN1258": charmap.Windows1258,
 }
 
-// convert turns a message's texts into UTF-8. A value with a byte that is no character stays invalid, and so is absent from its row.
+// convert turns a message's texts into UTF-8. A value with a byte that is no character stays invalid, and so is unknown.
 func convert(message pglogrepl.Message, from encoding.Encoding) {
 	if from == encoding.Nop {
 		return

@@ -52,7 +52,11 @@ func startShop(t *testing.T, rules, types string) *shop {
 
 func startShopWith(t *testing.T, schema, rules, types string) *shop {
 	t.Parallel()
-	s := &shop{t: t, db: pgtest.StartLogical(t, schema), cluster: localtest.Start(t, rules)}
+	return startShopOn(t, pgtest.StartLogical(t, schema), rules, types)
+}
+
+func startShopOn(t *testing.T, db *pgtest.Server, rules, types string) *shop {
+	s := &shop{t: t, db: db, cluster: localtest.Start(t, rules)}
 	s.mapping = fmt.Sprintf(`
 - postgres: {url-env: %s, publication: rove, slot: rove}
   events:

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/engine/rules"
 	connector "rove.example/rove/internal/tools/connect"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 )
 
-// preview returns the attributes of the events that some SQL gives, or "dropped", and the log.
+// preview returns the attributes of the events that some SQL gives, or "dropped", and the log. An unknown value is a "?".
 func preview(t *testing.T, db *pgtest.Server, publication, attrs string, rows int, script ...string) (all []string, log string, err error) {
 	t.Helper()
 	sources, err := connector.Parse(fmt.Appendf(nil, `
@@ -37,7 +37,7 @@ func preview(t *testing.T, db *pgtest.Server, publication, attrs string, rows in
 	for line := range strings.Lines(lines.String()) {
 		e := struct{ Attrs json.RawMessage }{json.RawMessage("dropped")}
 		check(t, json.Unmarshal([]byte(line), &e))
-		all = append(all, string(e.Attrs))
+		all = append(all, strings.ReplaceAll(string(e.Attrs), rules.UnknownJSON, "?"))
 	}
 	return all, logged.String(), err
 }
@@ -61,7 +61,11 @@ func TestValuesKeepTheirMeaning(t *testing.T) {
 		{"7::cents", "7"},
 		{"'{1,NULL}'::prices", "[1,null]"},
 		{"'2026-02-03 04:05:06.000007+02'::timestamptz", `"2026-02-03T02:05:06.000007Z"`},
-		{"'2026-02-03 04:05:06'::timestamp", `"2026-02-03T04:05:06"`},
+		{"'2026-02-03 04:05:06'::timestamp", `"2026-02-03T04:05:06Z"`},
+		{"' a'::char(4)", `" a"`},
+		{"ARRAY['a'::char(3)]", `["a"]`},
+		{"'a '::varchar(4)", `"a "`},
+		{`'["\ud800"]'::json`, `["\ud800"]`},
 		{"'infinity'::timestamptz", `"infinity"`},
 		{"'2026-02-03'::date", `"2026-02-03"`},
 		{"'90 minutes'::interval", `"PT1H30M"`},
@@ -91,7 +95,7 @@ func TestValuesKeepTheirMeaning(t *testing.T) {
 	}
 }
 
-func TestWhatTheLogLacksIsAbsentAndNamesStayText(t *testing.T) {
+func TestWhatTheLogLacksIsUnknownAndNamesStayText(t *testing.T) {
 	t.Parallel()
 	const publication = `a'b", x\; --`
 	db := pgtest.StartLogical(t, `CREATE TABLE "T'""" (id int PRIMARY KEY, n int, large text); ALTER TABLE "T'""" ALTER large SET STORAGE EXTERNAL;
@@ -100,11 +104,11 @@ func TestWhatTheLogLacksIsAbsentAndNamesStayText(t *testing.T) {
 	large := strings.Repeat("x", 3000)
 	for _, step := range [][2]string{
 		{`INSERT INTO T VALUES (1, NULL, repeat('x', 3000))`, `null,"new":{"id":1,"n":null,"large":"L"}`},
-		{`UPDATE T SET n = 2`, `{"id":1},"new":{"id":1,"n":2}`},
-		{`UPDATE T SET id = 3`, `{"id":1},"new":{"id":3,"n":2}`},
+		{`UPDATE T SET n = 2`, `{"id":1,"n":?,"large":?},"new":{"id":1,"n":2,"large":?}`},
+		{`UPDATE T SET id = 3`, `{"id":1,"n":?,"large":?},"new":{"id":3,"n":2,"large":?}`},
 		{`ALTER TABLE T REPLICA IDENTITY FULL; UPDATE T SET n = NULL`, `{"id":3,"n":2,"large":"L"},"new":{"id":3,"n":null,"large":"L"}`},
 		{`ALTER TABLE T DROP large, ADD "a""b" bool, ALTER id TYPE text; UPDATE T SET n = 4`, `{"id":"3","n":null,"a\"b":null},"new":{"id":"3","n":4,"a\"b":null}`},
-		{`ALTER TABLE T REPLICA IDENTITY DEFAULT; DELETE FROM T`, `{"id":"3"},"new":null`},
+		{`ALTER TABLE T REPLICA IDENTITY DEFAULT; DELETE FROM T`, `{"id":"3","n":?,"a\"b":?},"new":null`},
 	} {
 		script = append(script, strings.NewReplacer(" T ", ` "T'""" `, "FROM T", `FROM "T'"""`).Replace(step[0]))
 		want = append(want, `{"table":"public.T'\"","old":`+strings.ReplaceAll(step[1], "L", large)+"}")
@@ -113,7 +117,7 @@ func TestWhatTheLogLacksIsAbsentAndNamesStayText(t *testing.T) {
 	if got, want := strings.Join(got, "\n"), strings.Join(want, "\n"); err != nil || got != want {
 		t.Errorf("got %v\n%s\nwant\n%s\n%s", err, strings.ReplaceAll(got, large, "L"), strings.ReplaceAll(want, large, "L"), log)
 	}
-	got, log, err = preview(t, db, publication, "{n: old.n}", 2, `INSERT INTO "T'""" VALUES (1, 1); UPDATE "T'""" SET n = 2`)
+	got, log, err = preview(t, db, publication, "{n: old.n + 1}", 2, `INSERT INTO "T'""" VALUES (1, 1); UPDATE "T'""" SET n = 2`)
 	if err != nil || strings.Join(got, " ") != "dropped dropped" || strings.Count(log, "REPLICA IDENTITY FULL") != 1 {
 		t.Errorf("an old value that the log lacks gives %q and %v:\n%s", got, err, log)
 	}
@@ -158,7 +162,7 @@ func TestAPartitionWithNoFullIdentityGivesNoFalseOldValues(t *testing.T) {
 		ALTER TABLE t REPLICA IDENTITY FULL; ALTER TABLE wide REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 1), (2, 2), (10, 10)`)
 	got, log, err := preview(t, db, "rove", "old", 6, "UPDATE t SET n = 3 WHERE id = 1", "UPDATE t SET n = NULL WHERE id = 10", "UPDATE t SET id = 4 WHERE id = 1",
 		"DELETE FROM t WHERE id = 2", "ALTER TABLE narrow REPLICA IDENTITY FULL; UPDATE t SET n = 5 WHERE id = 4", "DELETE FROM t WHERE id = 10")
-	if want := `{"id":1} {"id":10,"n":10} {"id":1} {"id":2} {"id":4,"n":3} {"id":10,"n":null}`; err != nil || strings.Join(got, " ") != want {
+	if want := `{"id":1,"n":?} {"id":10,"n":10} {"id":1,"n":?} {"id":2,"n":?} {"id":4,"n":3} {"id":10,"n":null}`; err != nil || strings.Join(got, " ") != want {
 		t.Errorf("got %s and %v, want %s:\n%s", got, err, want, log)
 	}
 }
@@ -166,7 +170,10 @@ func TestAPartitionWithNoFullIdentityGivesNoFalseOldValues(t *testing.T) {
 // startIn starts a server whose database has an encoding.
 func startIn(t *testing.T, encoding string) *pgtest.Server {
 	t.Parallel()
-	db := pgtest.StartLogical(t, "")
+	return switchTo(t, pgtest.StartLogical(t, ""), encoding)
+}
+
+func switchTo(t *testing.T, db *pgtest.Server, encoding string) *pgtest.Server {
 	db.Exec("CREATE DATABASE encoded TEMPLATE template0 ENCODING " + encoding)
 	check(t, db.DB.Close())
 	var err error
@@ -180,14 +187,7 @@ func TestAByteThatIsNoCharacterCostsOnlyItsValue(t *testing.T) {
 	db := startIn(t, "WIN1252")
 	db.Exec(`CREATE TABLE "é" (n int, "€" text); CREATE PUBLICATION "ö" FOR ALL TABLES`)
 	got, log, err := preview(t, db, "ö", "{t: table, r: new}", 2, `INSERT INTO "é" VALUES (1, E'\x81')`, `INSERT INTO "é" VALUES (2, 'ß€')`)
-	if want := `{"t":"é","r":{"n":1}} {"t":"é","r":{"n":2,"€":"ß€"}}`; err != nil || strings.Join(got, " ") != want {
+	if want := `{"t":"é","r":{"n":1,"€":?}} {"t":"é","r":{"n":2,"€":"ß€"}}`; err != nil || strings.Join(got, " ") != want {
 		t.Errorf("got %s and %v, want %s:\n%s", got, err, want, log)
 	}
-}
-
-func TestAByteThatIsNoCharacterInARareEncodingStopsNoSource(t *testing.T) {
-	db := startIn(t, "ISO_8859_7")
-	db.Exec("CREATE TABLE t (v text); CREATE PUBLICATION rove FOR ALL TABLES")
-	_, _, err := preview(t, db, "rove", "new", 1, `INSERT INTO t VALUES (E'\xff')`)
-	known.Bug(t, err, "has no equivalent")
 }

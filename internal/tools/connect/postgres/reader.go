@@ -42,27 +42,31 @@ type reader struct {
 	batch           *delivery.Batch // nil while it would be empty
 
 	// begin is nil between transactions.
-	begin  *pglogrepl.BeginMessage
-	number int64
-	rows   int
+	begin *pglogrepl.BeginMessage
+	// replayed says that it has a replication origin, which supplies its commit's time.
+	replayed bool
+	number   int64
+	rows     int
 
 	tables map[uint32]*table
 	// described has those that have come since the last row.
 	described []*table
-	codecs    map[uint32]encoder
+	forms     map[uint32]form
 	row       row
 
 	entities, open []string
 	process        string
 	mapper         mapping.Mapper
-	gates          progress.Gates
-	filler         delivery.Filler
-	source         []byte
-	keys           []uint64 // of the row's events so far
+	// prober maps a row as it was before an update.
+	prober mapping.Mapper
+	gates  progress.Gates
+	filler delivery.Filler
+	source []byte
+	keys   []uint64 // of the row's events so far
 }
 
 func newReader(s *spell, p *proof) *reader {
-	r := &reader{spell: s, proof: p, tables: map[uint32]*table{}, codecs: map[uint32]encoder{}, entities: s.mapping.Entities(), open: s.openEntities()}
+	r := &reader{spell: s, proof: p, tables: map[uint32]*table{}, forms: map[uint32]form{}, entities: s.mapping.Entities(), open: s.openEntities()}
 	r.process, r.mapper.NullIsNoKey = s.process(), true
 	r.filler = delivery.Filler{Log: s.out.Log, InOrder: true, LastFields: r.row.fields}
 	r.reached = place{s.Offset, s.Last} // which nothing changes before the first mark
@@ -83,7 +87,7 @@ func (s *Source) openEntities() (entities []string) {
 func (r *reader) read(ctx context.Context) error {
 	for {
 		if err := r.step(ctx); err != nil {
-			return err
+			return r.passRefusal(ctx, err)
 		}
 		if r.batch != nil && r.batch.Full() || r.stream.idle() {
 			if err := r.flush(ctx); err != nil {
@@ -101,13 +105,14 @@ func (r *reader) step(ctx context.Context) error {
 			err = r.pass(ctx, passed)
 		}
 	case *pglogrepl.BeginMessage:
-		r.begin, r.number, err = m, firstRow, r.pass(ctx, int64(m.FinalLSN))
-		r.mu.Lock()
-		r.Sent = max(r.Sent, int64(m.FinalLSN)+1)
-		r.mu.Unlock()
-		if err == nil {
+		r.begin, r.number, r.replayed = m, firstRow, false
+		if err = r.pass(ctx, int64(m.FinalLSN)); err == nil {
 			err = r.awaitLook(ctx)
 		}
+	case *pglogrepl.OriginMessage:
+		r.replayed = true
+	case *pglogrepl.TypeMessage:
+		r.forms[m.DataType], err = r.db.formOfNamed(ctx, m)
 	case *pglogrepl.CommitMessage:
 		if last := landmarkOf(int64(m.CommitLSN), m.CommitTime); r.proof != nil {
 			r.proof.seen = last
@@ -132,23 +137,23 @@ func (r *reader) step(ctx context.Context) error {
 }
 
 // awaitLook holds a transaction's rows until a look has seen it, and so any change to the tables before them.
-// One look serves all that have committed by then.
+// One look serves all that have committed by then. A commit that waits for a standby is in the log but does not show, and a failover may still undo it.
 func (r *reader) awaitLook(ctx context.Context) error {
 	for r.out.Preview == 0 {
 		r.mu.Lock()
-		last, pace, committed := r.seen[len(r.seen)-1], r.pace, r.begin.CommitTime.Add(r.skew)
-		r.mu.Unlock()
-		// A commit that waits for a standby shows late. It may even wait for this connector.
-		if last.sees(r.begin.Xid) || last.end > int64(r.begin.FinalLSN) && last.at.Sub(committed) > lookInterval {
+		last, pace := r.seen[len(r.seen)-1], r.pace
+		shows := last.sees(r.begin.Xid)
+		if shows {
+			r.Sent = max(r.Sent, int64(r.begin.FinalLSN)+1)
+		}
+		if r.mu.Unlock(); shows {
 			break
 		}
 		if err := r.flush(ctx); err != nil {
 			return err
 		}
 		delivery.Rest(ctx, time.Until(last.at.Add(pace)))
-		if _, err := r.look(ctx); errors.Is(err, errSlotGone) { // the stream has the cause
-			break
-		} else if err != nil {
+		if _, err := r.look(ctx); err != nil {
 			return err
 		}
 	}
@@ -194,10 +199,19 @@ func (r *reader) take(ctx context.Context, relation uint32, c change) (err error
 		return nil
 	}
 	r.row.reset(r.tables[relation], r.begin, c)
+	offset, now := int64(r.begin.FinalLSN), time.Now()
+	if r.Upgraded != 0 && now.Sub(time.Unix(r.Upgraded, 0)) < r.doubtFor && r.row.wasSpelledOtherwise(r.mapping.Entries) { // only this goroutine changes it
+		r.breakHere("a key that is made of a char(n) or a timestamp has another text than before the upgrade")
+		r.mu.Lock()
+		r.Upgraded = 0
+		r.mu.Unlock()
+	}
 	r.mu.Lock()
 	breaks, committed := r.Breaks, r.begin.CommitTime.Add(r.skew)
+	if r.replayed {
+		committed = r.growth.before(offset)
+	}
 	r.mu.Unlock()
-	offset, now := int64(r.begin.FinalLSN), time.Now()
 	r.source = strconv.AppendInt(strconv.AppendInt(append(r.source[:0], r.process...), offset, 10), r.number, 10)
 	add := func(e *event.Event, own time.Time) {
 		if r.batch == nil {
@@ -206,7 +220,7 @@ func (r *reader) take(ctx context.Context, relation uint32, c change) (err error
 		if err == nil && !e.Dropped && !event.IsSilent(e.Type) && slices.Contains(r.open, e.Entity) {
 			err = r.learn(ctx, rulebook.Unnamed{Entity: e.Entity, Type: e.Type})
 		}
-		r.filler.Add(r.batch, e, delivery.Date{At: delivery.Believe(committed, now), Witnessed: true}, own, func() (string, time.Time) { return r.nameOfRow(), committed })
+		r.filler.Add(r.batch, e, delivery.Date{At: delivery.Believe(committed, now), Witnessed: !r.replayed}, own, func() (string, time.Time) { return r.nameOfRow(), committed })
 	}
 	r.keys = r.keys[:0]
 	unmarked, failure := r.mapper.Each(r.mapping.Entries, r.entities, r.row.get, add, func(entry *mapping.Entry, e *event.Event) (time.Time, error) {
@@ -222,7 +236,8 @@ func (r *reader) take(ctx context.Context, relation uint32, c change) (err error
 			}
 		}
 		if e.Resumes = e.Seq == 1 && !e.Dropped; !e.Dropped && breaks.InDoubt(offset, now, r.doubtFor) {
-			r.gates.Doubt(&breaks, r.process, offset, key, r.starts[e.Entity], e, add)
+			starts := r.starts[e.Entity]
+			r.gates.DoubtAs(&breaks, r.process, offset, key, len(starts) > 0, slices.Contains(starts, e.Type) && r.mayBegin(e), e, add)
 		}
 		return own, unknown
 	})
@@ -236,6 +251,21 @@ func (r *reader) take(ctx context.Context, relation uint32, c change) (err error
 	r.out.Records.Inc()
 	r.number, r.rows = r.number+1, r.rows+1
 	return err
+}
+
+// mayBegin reports whether the row may be the first of a start's key. An update is only if the row is known to have given that key no event before.
+func (r *reader) mayBegin(start *event.Event) bool {
+	if r.row.op != "update" {
+		return r.row.op == "insert"
+	}
+	return !slices.ContainsFunc(r.mapping.Entries, func(entry *mapping.Entry) bool {
+		if entry.Entity != start.Entity {
+			return false
+		}
+		var e event.Event
+		found, err := r.prober.Apply(entry, r.row.former, &e)
+		return found && e.Key == start.Key || !found && err != nil && !entry.HasNullKey(r.row.former)
+	})
 }
 
 func (r *reader) nameOfRow() string {

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/jackc/pglogrepl"
 
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/tools/connect/mapping"
 )
 
 // inputNames are what CEL can read of a row.
@@ -35,7 +38,7 @@ type column struct {
 	// identifies says that it is a part of the replica identity, which is all that the log has of an old row.
 	// partly says that it is none in some partition, whose old rows have null for it.
 	identifies, partly bool
-	encode             encoder
+	form
 }
 
 func (r *reader) describe(ctx context.Context, m *pglogrepl.RelationMessage) (err error) {
@@ -45,19 +48,37 @@ func (r *reader) describe(ctx context.Context, m *pglogrepl.RelationMessage) (er
 		t.narrow = former.narrow
 	}
 	for _, c := range m.Columns {
-		if r.codecs[c.DataType] == nil {
-			if r.codecs[c.DataType], err = r.db.encoderOf(ctx, c.DataType); err != nil {
+		t.columns = append(t.columns, column{name: c.Name, member: append(text(c.Name), ':'), identifies: c.Flags&1 != 0, form: r.forms[c.DataType]})
+		if last := &t.columns[len(t.columns)-1]; last.encode == nil {
+			if last.form, err = r.db.formOf(ctx, c.DataType); err != nil {
 				return err
 			}
+			r.forms[c.DataType] = last.form
 		}
-		t.columns = append(t.columns, column{c.Name, append(text(c.Name), ':'), c.Flags&1 != 0, false, r.codecs[c.DataType]})
+	}
+	withheld, err := r.db.withheldColumns(ctx, r.publication, t.id)
+	if err != nil {
+		return err
+	}
+	for _, name := range withheld { // these lie past the end of each tuple
+		if !slices.ContainsFunc(t.columns, func(c column) bool { return c.name == name }) {
+			t.columns = append(t.columns, column{name: name, member: append(text(name), ':')})
+		}
 	}
 	r.tables[t.id], r.described = t, append(r.described, t)
 	return nil
 }
 
+// withheldColumns lists those of a table that the log may leave out of every row: the generated ones, and those that the publication does not list.
+func (db *server) withheldColumns(ctx context.Context, publication string, table uint32) (names []string, err error) {
+	err = db.ask(ctx, `SELECT ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = $2 AND attnum > 0 AND NOT attisdropped AND (attgenerated <> '' OR EXISTS (
+		SELECT FROM pg_publication_rel JOIN pg_publication p ON prpubid = p.oid WHERE pubname = $1 AND prrelid = $2 AND attnum <> ALL (`+db.listedColumns()+`))) ORDER BY attnum)`,
+		[]any{publication, table}, &names)
+	return names, err
+}
+
 func (t *table) notePartition(partition *table) {
-	if delete(t.narrow, partition.id); slices.ContainsFunc(partition.columns, func(c column) bool { return !c.identifies }) {
+	if delete(t.narrow, partition.id); slices.ContainsFunc(partition.columns, func(c column) bool { return !c.identifies && c.encode != nil }) {
 		t.narrow[partition.id] = partition
 	}
 	for i := range t.columns {
@@ -76,7 +97,7 @@ type change struct {
 	new, old *pglogrepl.TupleData
 }
 
-// row shows a change to CEL. Each part is worked out when it is first read. NULL is null, and a value that the log lacks is absent.
+// row shows a change to CEL. Each part is worked out when it is first read. NULL is null, and a value that the log lacks or JSON can't hold is unknown.
 type row struct {
 	*table
 	change
@@ -106,6 +127,14 @@ func (r *row) get(name string) []byte {
 		r.commitJSON = fmt.Appendf(r.commitJSON, `{"lsn":"%s","xid":%d,"time":%q}`, r.begin.FinalLSN, r.begin.Xid, r.begin.CommitTime.UTC().Format(time.RFC3339Nano))
 	}
 	return r.commitJSON
+}
+
+// former is get for an update that left the row as it was.
+func (r *row) former(name string) []byte {
+	if name == "new" {
+		name = "old"
+	}
+	return r.get(name)
 }
 
 // valueIn returns nil for a large value that an update has left as it was.
@@ -140,27 +169,44 @@ func (r *row) object(kept *[]byte, valueOf func(int) *pglogrepl.TupleDataColumn)
 	}
 	b := append(*kept, '{')
 	for i := range r.columns {
-		value, longer, ok := valueOf(i), b, false
-		if len(b) > 1 {
-			longer = append(longer, ',')
+		if i > 0 {
+			b = append(b, ',')
 		}
-		if longer = append(longer, r.columns[i].member...); value != nil && value.DataType == pglogrepl.TupleDataTypeNull {
-			longer, ok = append(longer, null...), true
-		} else if value != nil {
-			longer, ok = r.columns[i].encode(longer, value.Data)
-		}
-		if ok {
-			b = longer
-		}
+		b = r.columns[i].appendValue(append(b, r.columns[i].member...), valueOf(i))
 	}
 	b = append(b, '}')
 	*kept = b
 	return b
 }
 
+func (c *column) appendValue(b []byte, value *pglogrepl.TupleDataColumn) []byte {
+	if value != nil && value.DataType == pglogrepl.TupleDataTypeNull {
+		return append(b, null...)
+	} else if value != nil {
+		if longer, ok := c.encode(b, value.Data); ok {
+			return longer
+		}
+	}
+	return append(b, rules.UnknownJSON...)
+}
+
+// wasSpelledOtherwise reports whether release 13add524 gave another text for a value of the row that a key may be made of.
+func (r *row) wasSpelledOtherwise(entries []*mapping.Entry) bool {
+	for i, c := range r.columns {
+		if value := cmp.Or(r.newValue(i), r.oldValue(i)); c.respelled != nil && value != nil && c.respelled(value.Data) &&
+			slices.ContainsFunc(entries, func(e *mapping.Entry) bool { return strings.Contains(e.Fields["key"].Text(), c.name) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // explain adds the remedy to a failure that names a column which the log lacks.
 func (r *row) explain(failure error) error {
 	for i, c := range r.columns {
+		if c.encode == nil && strings.Contains(failure.Error(), "."+c.name) {
+			return fmt.Errorf("%w: the publication leaves that column out, as it does generated ones by default", failure)
+		}
 		lacksNew := r.op == "update" && r.newValue(i) == nil && strings.Contains(failure.Error(), "new."+c.name)
 		if lacksNew || r.op != "insert" && r.oldValue(i) == nil && strings.Contains(failure.Error(), "old."+c.name) {
 			return fmt.Errorf("%w: the log has old values, and large ones that did not change, only if the table and each of its partitions has REPLICA IDENTITY FULL", failure)

@@ -19,8 +19,10 @@ const (
 	// queryTimeout is also how long a silent server is waited for.
 	queryTimeout = 10 * time.Second
 
+	applicationName = "rove connect"
+
 	// These are values of server_version_num.
-	oldestVersion, schemasVersion, failoverVersion = 140000, 150000, 170000
+	oldestVersion, schemasVersion, failoverVersion, generatedVersion = 140000, 150000, 170000, 180000
 
 	// These are codes of the server's errors.
 	lacksRight, undefinedObject, duplicateObject, objectInUse = "42501", "42704", "42710", "55006"
@@ -29,7 +31,7 @@ const (
 // sessionSettings make a value's text the same in every session, and exact.
 var sessionSettings = map[string]string{
 	"client_encoding": "UTF8", "datestyle": "ISO", "timezone": "UTC", "intervalstyle": "iso_8601", "extra_float_digits": "3",
-	"bytea_output": "hex", "search_path": "pg_catalog", "statement_timeout": "0", "jit": "off", "application_name": "rove connect",
+	"bytea_output": "hex", "search_path": "pg_catalog", "statement_timeout": "0", "lock_timeout": "0", "jit": "off", "application_name": applicationName,
 	"wal_sender_timeout": "10s", // after which a frozen connector's slot is free for another
 }
 
@@ -80,20 +82,43 @@ func (db *server) ask(ctx context.Context, query string, args []any, into ...any
 	return db.conn.QueryRow(ctx, query, args...).Scan(into...)
 }
 
-// examine names all that the server lacks.
-func (db *server) examine(ctx context.Context, publication string, log *slog.Logger) error {
+// wait runs a statement that may take any time.
+func (db *server) wait(ctx context.Context, statement string, args ...any) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	_, err := db.conn.Exec(ctx, statement, args...)
+	return err
+}
+
+// liftTimeouts turns off those that only some versions have, also for the stream.
+func (db *server) liftTimeouts(ctx context.Context) error {
+	var lifted map[string]string
+	err := db.ask(ctx, `SELECT json_object_agg(name, set_config(name, '0', false)) FROM pg_settings
+		WHERE name IN ('transaction_timeout', 'idle_session_timeout', 'idle_in_transaction_session_timeout')`, nil, &lifted)
+	maps.Copy(db.config.RuntimeParams, lifted)
+	return err
+}
+
+var errTakenForStandby = errors.New("synchronous_standby_names has * or this connector's name, so commits would wait for it in place of a standby: list the standbys by name")
+
+func takesForStandby(standbyNames string) bool {
+	return strings.Contains(standbyNames, "*") || strings.Contains(strings.ToLower(standbyNames), `"`+applicationName+`"`)
+}
+
+// examine names all that the server lacks. At a start that includes a set-up which fails writes. Later that is a warning, since a stop would not mend it.
+func (db *server) examine(ctx context.Context, publication string, starting bool, log *slog.Logger) error {
 	var level, standbys string
 	var exists bool
 	var tables int
-	var nameless []string
 	if err := db.ask(ctx, "SELECT current_setting('server_version_num')::int", nil, &db.version); err != nil {
 		return err
 	}
+	if err := db.liftTimeouts(ctx); err != nil {
+		return err
+	}
 	if err := db.ask(ctx, db.published()+`SELECT current_setting('wal_level'),
-		current_setting('synchronous_standby_names'), EXISTS (SELECT FROM publication), (SELECT count(*) FROM members),
-		ARRAY(SELECT c.oid::regclass::text FROM members c, publication WHERE relkind = 'r' AND (pubupdate OR pubdelete) AND relreplident <> 'f' AND NOT EXISTS (
-			SELECT FROM pg_index WHERE indrelid = c.oid AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident)) LIMIT 10)`,
-		[]any{publication}, &level, &standbys, &exists, &tables, &nameless); err != nil {
+		current_setting('synchronous_standby_names'), EXISTS (SELECT FROM publication), (SELECT count(*) FROM members)`,
+		[]any{publication}, &level, &standbys, &exists, &tables); err != nil {
 		return err
 	}
 	var lacks []error
@@ -103,18 +128,15 @@ func (db *server) examine(ctx context.Context, publication string, log *slog.Log
 	if level != "logical" {
 		lacks = append(lacks, fmt.Errorf("wal_level is %s: run ALTER SYSTEM SET wal_level = logical, and restart the server", level))
 	}
-	if strings.Contains(standbys, "*") {
-		lacks = append(lacks, errors.New("synchronous_standby_names has *, so commits would wait for this connector in place of a standby: list the standbys by name"))
+	if takesForStandby(standbys) {
+		lacks = append(lacks, errTakenForStandby)
 	}
 	if !exists {
 		lacks = append(lacks, fmt.Errorf("the database has no publication %q: run CREATE PUBLICATION %s FOR TABLE with your tables", publication, quote(publication)))
 	} else if tables == 0 {
 		log.Warn("the publication has no tables", "publication", publication)
 	}
-	if len(nameless) > 0 {
-		log.Warn("PostgreSQL refuses updates and deletes in published tables with no primary key: give them REPLICA IDENTITY FULL", "tables", nameless)
-	}
-	return errors.Join(lacks...)
+	return errors.Join(append(lacks, db.checkWrites(ctx, publication, starting, log))...)
 }
 
 // makeSlot makes one if there is none, or in place of one whose log is gone. It waits for the transactions that are under way.
@@ -140,10 +162,7 @@ func (db *server) makeSlot(ctx context.Context, name string, log *slog.Logger) (
 	if db.version >= failoverVersion {
 		query = "SELECT pg_create_logical_replication_slot($1, 'pgoutput', failover => true)"
 	}
-	db.mu.Lock()
-	defer db.mu.Unlock()
-	_, err = db.conn.Exec(ctx, query, name)
-	return true, err // it may have been made in spite of an error
+	return true, db.wait(ctx, query, name) // it may have been made in spite of an error
 }
 
 func quote(name string) string { return pgx.Identifier{name}.Sanitize() }

@@ -34,7 +34,9 @@ type Source struct {
 
 	// These outlast a run. begun says that one has shown the settings to be right, and madeSlot that no cursor knows of the slot yet.
 	begun, madeSlot bool
-	running         atomic.Pointer[spell]
+	// skipped is why the last one has advanced the slot, if it has.
+	skipped string
+	running atomic.Pointer[spell]
 }
 
 // Read reads a source's settings and events. It reports mistakes to the fields.

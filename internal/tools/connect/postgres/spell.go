@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,10 +52,9 @@ type spell struct {
 	// These are the Offset and the Era in that, once the log is proven.
 	confirmable atomic.Int64
 	storedEra   atomic.Uint64
-	// looking keeps sightings in their order, and guards the latest census and its summary.
+	// looking keeps sightings in their order, and guards the latest census.
 	looking sync.Mutex
-	census  census
-	summary string
+	census  *census
 
 	mu sync.Mutex
 	cursor
@@ -63,6 +63,7 @@ type spell struct {
 	// seen has the latest sightings, and skew is the best of theirs. pace is the least time between two that rows ask for.
 	seen       []sighting
 	skew, pace time.Duration
+	growth     growth
 }
 
 // mark says that the cursor may go to a place once a batch and all earlier ones are acknowledged.
@@ -79,7 +80,7 @@ type place struct {
 // Run reads the slot until ctx ends, or at a failure. Only one at its very start needs an operator.
 func (s *Source) Run(ctx context.Context, out *delivery.Outlet) error {
 	err := (&spell{
-		Source: s, out: out, marks: make(chan mark, maxMarks), hurryLook: make(chan struct{}, 1), breaks: out.Breaks(),
+		Source: s, out: out, census: new(census), marks: make(chan mark, maxMarks), hurryLook: make(chan struct{}, 1), breaks: out.Breaks(),
 		warned: rate.Sometimes{Interval: delivery.WarnInterval}, broken: rate.Sometimes{First: 100, Interval: delivery.WarnInterval},
 		heldBytes: out.Gauge("held_log_bytes", "The log that the database keeps on its disk for the slot."),
 		lagBytes:  out.Gauge("lag_bytes", "The database's log past what the slot has been told is acknowledged."),
@@ -100,7 +101,7 @@ func (s *spell) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer s.db.close()
-	lacks := s.db.examine(ctx, s.publication, s.out.Log)
+	lacks := s.db.examine(ctx, s.publication, !s.begun && s.out.Preview == 0, s.out.Log)
 	if s.stream, err = s.db.openStream(ctx); err != nil {
 		return errors.Join(lacks, err)
 	}
@@ -185,8 +186,9 @@ func (s *spell) hold(ctx context.Context) (*proof, error) {
 	if err != nil {
 		return nil, err
 	} else if cause != "" {
-		s.report(c.Offset, cause)
+		s.report(c.Offset, cmp.Or(s.skipped, cause))
 	}
+	s.skipped = ""
 	s.mu.Lock()
 	s.cursor, s.holding, s.begun = c, true, true
 	s.mu.Unlock()

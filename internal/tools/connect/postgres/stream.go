@@ -3,11 +3,15 @@ package postgres
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pglogrepl"
@@ -23,6 +27,8 @@ type stream struct {
 	// encoding is that of the connection, or Nop for UTF-8.
 	encoding encoding.Encoding
 	lineage
+	// orphaned says that the server has let go of the slot.
+	orphaned atomic.Bool
 }
 
 // lineage tells one log from another.
@@ -96,15 +102,18 @@ func (s *stream) start(ctx context.Context, slot, publication string) error {
 // receive returns a message of pgoutput, or else a position before which the server has sent every commit. It ends only with the connection.
 func (s *stream) receive() (_ pglogrepl.Message, passed int64, _ error) {
 	for {
+		if s.orphaned.Load() {
+			s.limitSilence()
+		}
 		received, err := s.conn.Frontend().Receive()
 		switch m := received.(type) {
 		case nil:
-			return nil, 0, err
-		case *pgproto3.ErrorResponse:
-			if err = pgconn.ErrorResponseToPgError(m); m.Code == undefinedObject {
-				err = fmt.Errorf("the slot has changes from a time with no such publication, and can't pass them: drop the slot: %w", err)
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				err = errSlotGone
 			}
 			return nil, 0, err
+		case *pgproto3.ErrorResponse:
+			return nil, 0, refusal{pgconn.ErrorResponseToPgError(m)}
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
 			return nil, 0, errors.New("the server has ended the stream")
 		case *pgproto3.CopyData:
@@ -115,6 +124,18 @@ func (s *stream) receive() (_ pglogrepl.Message, passed int64, _ error) {
 	}
 }
 
+// orphan lets receive read what the server has sent before it let go of the slot, which ends with the cause.
+func (s *stream) orphan() {
+	if !s.orphaned.Swap(true) {
+		s.limitSilence()
+	}
+}
+
+func (s *stream) limitSilence() {
+	const patience = 2 * time.Second
+	_ = s.conn.Conn().SetReadDeadline(time.Now().Add(patience)) // a closed connection fails its read too
+}
+
 func parse(data []byte) (_ pglogrepl.Message, passed int64, _ error) {
 	if len(data) > 0 && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
 		keepalive, err := pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
@@ -123,6 +144,10 @@ func parse(data []byte) (_ pglogrepl.Message, passed int64, _ error) {
 	logged, err := pglogrepl.ParseXLogData(data[min(1, len(data)):])
 	if err != nil || len(logged.WALData) == 0 {
 		return nil, 0, err
+	}
+	// pglogrepl refuses the insert of a row with no columns.
+	if m := logged.WALData; m[0] == byte(pglogrepl.MessageTypeInsert) && len(m) == len("I....N..") {
+		return &pglogrepl.InsertMessage{RelationID: binary.BigEndian.Uint32(m[1:]), Tuple: new(pglogrepl.TupleData)}, 0, nil
 	}
 	message, err := pglogrepl.Parse(logged.WALData)
 	return message, 0, err

@@ -6,8 +6,10 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
+	"strings"
 	"unicode/utf8"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -18,35 +20,63 @@ import (
 // encoder appends as JSON a value that the server has written as text. It reports false if JSON can't hold it.
 type encoder func(b, text []byte) (_ []byte, ok bool)
 
-// encoderOf sees through domains. A type that JSON has no form for gives its text, and so does one that has been dropped.
-func (db *server) encoderOf(ctx context.Context, oid uint32) (encoder, error) {
-	switch oid {
-	case pgtype.BoolOID:
-		return appendBool, nil
-	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.OIDOID, pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID:
-		return appendNumber, nil
-	case pgtype.JSONOID, pgtype.JSONBOID:
-		return appendJSON, nil
-	case pgtype.TimestampOID, pgtype.TimestamptzOID:
-		return appendTimestamp, nil
-	case pgtype.ByteaOID:
-		return appendBytes, nil
+// form is how a type's values are read.
+type form struct {
+	encode encoder
+	// respelled, if set, reports whether release 13add524 gave a value another text.
+	respelled func(text []byte) bool
+}
+
+var builtinForms = map[uint32]form{
+	pgtype.BoolOID: {encode: appendBool}, pgtype.ByteaOID: {encode: appendBytes}, pgtype.JSONOID: {encode: appendJSON}, pgtype.JSONBOID: {encode: appendJSON},
+	pgtype.Int2OID: {encode: appendNumber}, pgtype.Int4OID: {encode: appendNumber}, pgtype.Int8OID: {encode: appendNumber}, pgtype.OIDOID: {encode: appendNumber},
+	pgtype.NumericOID: {encode: appendNumber}, pgtype.Float4OID: {encode: appendNumber}, pgtype.Float8OID: {encode: appendNumber},
+	pgtype.TimestamptzOID: {encode: appendTimestamp},
+	pgtype.TimestampOID:   {appendTimestamp, func(text []byte) bool { return len(text) > 0 }},
+	pgtype.BPCharOID:      {appendPadded, func(text []byte) bool { return bytes.HasSuffix(text, []byte(" ")) }},
+}
+
+// formOf sees through domains. A type that JSON has no form for gives its text.
+func (db *server) formOf(ctx context.Context, oid uint32) (form, error) {
+	if f, found := builtinForms[oid]; found {
+		return f, nil
 	}
 	var base, element uint32
 	var delimiter string
 	err := db.ask(ctx, `SELECT typbasetype, CASE WHEN typoutput = 'array_out'::regproc THEN typelem ELSE 0 END, typdelim::text FROM pg_type WHERE oid = $1`,
 		[]any{oid}, &base, &element, &delimiter)
 	switch {
-	case err != nil && !errors.Is(err, pgx.ErrNoRows):
-		return nil, err
+	case errors.Is(err, pgx.ErrNoRows):
+		return form{encode: appendUnknown}, nil
+	case err != nil:
+		return form{}, err
 	case base != 0:
-		return db.encoderOf(ctx, base)
+		return db.formOf(ctx, base)
 	case element != 0 && len(delimiter) == 1:
-		each, err := db.encoderOf(ctx, element)
-		return func(b, text []byte) ([]byte, bool) { return appendArray(b, text, delimiter[0], each) }, err
+		each, err := db.formOf(ctx, element)
+		return form{encode: func(b, text []byte) ([]byte, bool) { return appendArray(b, text, delimiter[0], each.encode) }}, err
 	}
-	return appendText, nil
+	return form{encode: appendText}, nil
 }
+
+// formOfNamed takes the stream's message for a type, which names its base as of the rows that follow. The catalog may have lost the type since.
+func (db *server) formOfNamed(ctx context.Context, m *pglogrepl.TypeMessage) (form, error) {
+	if m.Namespace != "" && !strings.HasPrefix(m.Name, "_") { // which is neither built in nor an array
+		return form{encode: appendText}, nil
+	}
+	oid := m.DataType
+	if m.Namespace == "" {
+		if err := db.ask(ctx, `SELECT coalesce((SELECT oid FROM pg_type WHERE typname = $1 AND typnamespace = 'pg_catalog'::regnamespace), $2)`, []any{m.Name, oid}, &oid); err != nil {
+			return form{}, err
+		}
+	}
+	return db.formOf(ctx, oid)
+}
+
+func appendUnknown(b, _ []byte) ([]byte, bool) { return b, false }
+
+// appendPadded drops the padding of a char(n), which means nothing in SQL.
+func appendPadded(b, text []byte) ([]byte, bool) { return appendText(b, bytes.TrimRight(text, " ")) }
 
 func appendText(b, text []byte) ([]byte, bool) {
 	return event.AppendString(b, codec.View(text)), utf8.Valid(text)
@@ -72,17 +102,14 @@ func appendJSON(b, text []byte) ([]byte, bool) {
 	return append(b, checked...), checked != nil && utf8.Valid(checked)
 }
 
-// appendTimestamp gives RFC 3339, with no zone for a type that has none. The infinities and years before Christ keep their text.
+// appendTimestamp gives RFC 3339, and takes a type with no zone for UTC. The infinities and years before Christ keep their text.
 func appendTimestamp(b, text []byte) ([]byte, bool) {
 	day, clock, found := bytes.Cut(text, []byte(" "))
 	if !found || bytes.HasSuffix(clock, []byte("BC")) {
 		return appendText(b, text)
 	}
-	clock, zoned := bytes.CutSuffix(clock, []byte("+00"))
-	if b = append(append(append(append(b, '"'), day...), 'T'), clock...); zoned {
-		b = append(b, 'Z')
-	}
-	return append(b, '"'), true
+	b = append(append(append(b, '"'), day...), 'T')
+	return append(append(b, bytes.TrimSuffix(clock, []byte("+00"))...), `Z"`...), true
 }
 
 func appendBytes(b, text []byte) ([]byte, bool) {

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
@@ -37,8 +40,9 @@ type sighting struct {
 	reader          uint32
 	// guarded says that the slot gives only what the standbys have.
 	guarded bool
-	// digest and published are the digest and the summary of a census.
-	digest, published string
+	// digest is that of a census, which is then the latest.
+	digest string
+	census *census
 	// It shows the changes of the transactions before unborn, but for those that are running.
 	unborn  int64
 	running []int64
@@ -53,15 +57,19 @@ func (s *sighting) sees(xid uint32) bool {
 func (db *server) look(ctx context.Context, slot, publication string) (s sighting, err error) {
 	_, digest := db.settingsAndDigest()
 	var clock time.Time
+	var standbys string
 	s.at = time.Now()
 	err = db.ask(ctx, db.published()+`SELECT clock_timestamp(), (pg_current_wal_flush_lsn() - '0/0')::int8, (pg_current_wal_insert_lsn() - '0/0')::int8,
 		3 * current_setting('wal_writer_delay')::interval, coalesce(restart_lsn - '0/0', 0)::int8, coalesce(confirmed_flush_lsn - '0/0', 0)::int8, coalesce(active_pid, 0),
 		coalesce((to_jsonb(s) ->> 'failover')::bool AND current_setting('synchronized_standby_slots', true) <> '', false),
-		pg_snapshot_xmax(pg_current_snapshot())::text::int8, ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8),
+		pg_snapshot_xmax(pg_current_snapshot())::text::int8, ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8), current_setting('synchronous_standby_names'),
 		`+digest+` FROM (SELECT) one LEFT JOIN pg_replication_slots s ON slot_name = $2`,
-		[]any{publication, slot}, &clock, &s.end, &s.inserted, &s.flushWithin, &s.held, &s.confirmed, &s.reader, &s.guarded, &s.unborn, &s.running, &s.digest)
+		[]any{publication, slot}, &clock, &s.end, &s.inserted, &s.flushWithin, &s.held, &s.confirmed, &s.reader, &s.guarded, &s.unborn, &s.running, &standbys, &s.digest)
 	s.took = time.Since(s.at)
 	s.skew = s.at.Add(s.took / 2).Sub(clock)
+	if err == nil && takesForStandby(standbys) {
+		err = errTakenForStandby
+	}
 	return s, err
 }
 
@@ -79,11 +87,8 @@ func (s *spell) look(ctx context.Context) (sighting, error) {
 	if err != nil {
 		return now, err
 	}
-	before := s.summary
-	if latest.digest != s.census.digest {
-		s.census, s.summary = latest, latest.summary()
-	}
-	now.published = s.summary
+	before := s.census
+	s.census, now.census = latest, latest
 	s.heldBytes.Set(float64(now.end - min(cmp.Or(now.held, now.end), now.end)))
 	s.lagBytes.Set(float64(now.end - min(cmp.Or(now.confirmed, now.end), now.end)))
 	s.mu.Lock()
@@ -91,13 +96,18 @@ func (s *spell) look(ctx context.Context) (sighting, error) {
 	s.seen = append(s.seen[max(0, len(s.seen)+1-clockSightings):], now)
 	quickest := slices.MinFunc(s.seen, func(a, b sighting) int { return cmp.Compare(a.took, b.took) })
 	s.skew, s.pace = quickest.skew, min(lookShare*quickest.took, lookInterval)
-	if !s.holding {
+	if s.growth.note(&now); !s.holding {
 		return now, nil
 	}
-	if !whole || s.Published != before { // at some time before the log's present end
+	if len(latest.unread) > 0 {
+		s.doubtUnread(now, whole && before.continues(s.coverage))
+	} else if !whole || !before.continues(s.coverage) { // at some time before the log's present end
 		s.noteBreak(now.inserted, "the publication has changed, or a table with rows was renamed, or has entered or left it")
 	}
-	if s.Published = now.published; now.reader != s.stream.conn.PID() {
+	if s.coverage = latest.coverage; now.reader == 0 {
+		s.stream.orphan()
+		return now, nil
+	} else if now.reader != s.stream.conn.PID() {
 		return now, errSlotGone
 	}
 	s.Open = !now.guarded
@@ -105,10 +115,18 @@ func (s *spell) look(ctx context.Context) (sighting, error) {
 	return now, nil
 }
 
+// doubtUnread keeps every key in doubt while the log lacks a table. It needs the lock.
+func (s *spell) doubtUnread(now sighting, unchanged bool) {
+	if s.Patchy = max(s.Patchy, now.inserted); !unchanged || now.at.Sub(time.Unix(s.BrokeAt+1, 0)) > s.doubtFor/2 {
+		names := slices.Sorted(maps.Values(now.census.unread))
+		s.noteBreak(now.inserted, fmt.Sprintf("the log lacks the rows of %.300s, which belong to published tables: make them logged and publish them, or detach them", strings.Join(names, ", ")))
+	}
+}
+
 // recount takes a census, and reports whether the log has all rows of its tables since the last one.
-func (s *spell) recount(ctx context.Context) (_ census, whole bool, _ error) {
+func (s *spell) recount(ctx context.Context) (_ *census, whole bool, _ error) {
 	latest, err := s.db.takeCensus(ctx, s.publication)
-	if suspects := latest.suspects(s.census); err != nil || latest.settings != s.census.settings {
+	if suspects := latest.suspects(s.census); err != nil || latest.settings != s.census.settings || latest.lacksMore(s.census) {
 		return latest, false, err
 	} else if len(suspects) > 0 {
 		whole, err = s.db.areBlank(ctx, suspects)
@@ -163,7 +181,7 @@ func (s *spell) hasPassed(ctx context.Context, now sighting) bool {
 	}
 	known, _ := s.out.Cursors(ctx, schema.CursorsCall{Topic: s.slot, Local: true}) // a failure gives none
 	c := parseCursor(cluster.FindCursor(known.Cursors, cluster.Cursor{Connector: s.Name()}).Text)
-	passed = c != nil && c.Database == s.stream.database && c.Timeline == s.stream.timeline && c.Offset >= now.end && c.Published == now.published
+	passed = c != nil && c.Database == s.stream.database && c.Timeline == s.stream.timeline && c.Offset >= now.end && now.census.continues(c.coverage)
 	if !passed {
 		delivery.Rest(ctx, lookInterval)
 	}

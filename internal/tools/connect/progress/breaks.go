@@ -100,7 +100,7 @@ func (b *Breaks) OpenGate(process string, now time.Time, keyLife time.Duration) 
 }
 
 func (b *Breaks) gateSource(process string) string {
-	return process + event.Unnumbered + "break@" + strconv.FormatInt(b.BrokeAt, 10) + "." + strconv.FormatUint(b.Era, 36)
+	return process + event.BreakGate + strconv.FormatInt(b.BrokeAt, 10) + "." + strconv.FormatUint(b.Era, 36)
 }
 
 // PatchGate returns one that goes before a record which names no past, since it lies before Patchy. It keeps that doubt from settling.

@@ -17,9 +17,14 @@ type Gates struct {
 // Doubt takes the event of a record at an offset that is InDoubt. It makes that unsure, or gives add the gate that goes before it.
 // key is any hash of its key and its part of the log, and starts has the types with which such a key begins.
 func (g *Gates) Doubt(b *Breaks, process string, offset int64, key uint64, starts []string, e *event.Event, add func(*event.Event, time.Time)) {
-	switch isStart := slices.Contains(starts, e.Type); {
+	g.DoubtAs(b, process, offset, key, len(starts) > 0, slices.Contains(starts, e.Type), e, add)
+}
+
+// DoubtAs is Doubt for a log that tells more than a type. hasStarts says that some events begin such a key, and isStart that this one does.
+func (g *Gates) DoubtAs(b *Breaks, process string, offset int64, key uint64, hasStarts, isStart bool, e *event.Event, add func(*event.Event, time.Time)) {
+	switch {
 	case g.has(key ^ b.Era), isStart && !b.IsWholeFrom(offset):
-	case len(starts) == 0, g.Alone && !isStart:
+	case !hasStarts, g.Alone && !isStart:
 		e.Unsure = true
 	default:
 		g.Once(key^b.Era, func() *event.Event { return b.gate(process, e, isStart) }, add)
