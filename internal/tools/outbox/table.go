@@ -62,7 +62,7 @@ func openTable(url string) (*table, error) {
 	// A cached plan would be one for an empty table, just when there is a backlog.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
 	config.RuntimeParams["client_encoding"] = "UTF8" // the default is the database's own
-	if config.ValidateConnect == nil { // a standby may lag by any time, and can delete no row
+	if config.ValidateConnect == nil {               // a standby may lag by any time, and can delete no row
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	}
 	// This is for each host, or else a silent one would leave the next no time.

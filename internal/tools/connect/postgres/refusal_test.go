@@ -32,7 +32,7 @@ func (s *shop) refusalOf(mapping string) error {
 		return <-ended
 	}
 	cancel()
-	<-ended
+	await(s.t, "its end", func() bool { return len(ended) > 0 })
 	s.db.Await("pg_stat_replication", 0)
 	s.db.Exec("SELECT pg_drop_replication_slot('trial')")
 	return nil
@@ -45,7 +45,7 @@ func TestAByteThatIsNoCharacterInARareEncodingStopsNoSource(t *testing.T) {
 	s.stop()
 	s.take("before", "paid")
 	s.db.Exec(`INSERT INTO invoices (order_id, status, note) VALUES ('skipped', 'approved', E'\xff')`)
-	s.take("skipped", "paid")
+	s.db.Exec("INSERT INTO invoices (order_id, status) VALUES ('skipped', 'paid')")
 	s.take("after", "approved", "paid")
 	s.connector = connecttest.Start(t, s.mapping, s.cluster.URLs()...)
 	s.want(map[string]int{"before approved-first violated": 1, "skipped approved-first unsure": 1, "after approved-first satisfied": 1})

@@ -24,7 +24,7 @@ func TestAnEarlierReleasesCursorBreaksOnlyAtAKeyWhoseTextChanges(t *testing.T) {
 	}
 	padded := builtinForms[pgtype.BPCharOID]
 	r := row{table: &table{columns: []column{{name: "number", form: padded}, {name: "currency", form: padded}}}}
-	for number, want := range map[string]bool{"A12": false, "A1 ": true} {
+	for want, number := range map[bool]string{false: "A12", true: "A1 "} {
 		r.new = &pglogrepl.TupleData{Columns: []*pglogrepl.TupleDataColumn{{Data: []byte(number)}, {Data: []byte("kr ")}}}
 		if got := r.wasSpelledOtherwise(m.Entries); got != want {
 			t.Errorf("%q gives %v", number, got)
