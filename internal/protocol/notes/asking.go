@@ -13,10 +13,7 @@ import (
 )
 
 const (
-	// A question is repeated after half as long as it has waited, within these bounds.
-	firstRepeat, slowestRepeat = 100 * time.Millisecond, 2 * time.Second
-	repeatsInTick              = 1024
-	maxPlaces                  = 1 << 14
+	maxPlaces = 1 << 14
 	// While manyQuestions are open, an inquiry asks one at a time.
 	manyQuestions = 2 * maxInquiries
 )
@@ -26,10 +23,13 @@ const (
 type question struct {
 	id uint64
 	lead
-	inquiry         *inquiry // nil once it is answered
-	since, repeatAt time.Duration
-	repeats         int
-	direct          bool // it went first to where the writer was last heard from
+	inquiry               *inquiry // nil once it is answered
+	since, repeatAt       time.Duration
+	lastRepeat            time.Duration
+	lookAt                time.Duration // of the one look that counts
+	repeats               int
+	direct                bool // it went first to where the writer was last heard from
+	rationed, wasRationed bool // it is in its writer's queue, and has ever been
 	// behind has later questions about the same note. They are sent only if this one gets no final reply.
 	behind []*question
 }
@@ -38,7 +38,7 @@ type asking struct {
 	lastID uint64
 	byID   map[uint64]*question
 	first  map[noteID]*question // those that others may wait behind
-	all    []*question
+	agenda agenda
 	unsent []*question
 	sendAt time.Duration
 	// places has the node from which each writer has last replied.
@@ -63,7 +63,7 @@ func (n *Notes) ask(q *inquiry, l lead) {
 		x = new(question)
 	}
 	*x = question{id: a.lastID, lead: l, inquiry: q, since: n.env.Now, repeatAt: replication.Never}
-	a.byID[x.id], a.all = x, append(a.all, x)
+	a.byID[x.id], a.agenda.fresh = x, append(a.agenda.fresh, x)
 	if q.open++; l.toProducer() {
 		q.openToProducers++
 	}
@@ -84,21 +84,32 @@ func (n *Notes) line(x *question) {
 // post readies a question. One that follows a note's own reference waits for no company, since a chain may have thousands.
 func (n *Notes) post(x *question) {
 	n.env.Stats.Questions++
-	if x.repeatAt = n.env.Now + firstRepeat; x.inquiry.followed != nil {
+	if n.repeatAfter(x, firstRepeat); x.inquiry.followed != nil {
 		n.send(x)
 	} else {
 		n.asking.unsent = append(n.asking.unsent, x)
 	}
 }
 
-// close ends a question, and returns those behind it that are still open.
-func (a *asking) close(x *question) []*question {
+// close ends a question, and returns those behind it, of which some may have ended.
+func (a *asking) close(x *question) (behind []*question) {
 	if id := (noteID{x.Writer, x.Call}); a.first[id] == x {
 		delete(a.first, id)
 	}
 	delete(a.byID, x.id)
-	x.inquiry = nil
-	return slices.DeleteFunc(x.behind, func(y *question) bool { return y.inquiry == nil })
+	behind, x.inquiry, x.behind = x.behind, nil, nil
+	return behind
+}
+
+// withdraw ends a question that has had no reply. The next open one takes its place, with the others behind it.
+func (n *Notes) withdraw(x *question) {
+	behind := n.asking.close(x)
+	if i := slices.IndexFunc(behind, func(y *question) bool { return y.inquiry != nil }); i >= 0 {
+		next := behind[i]
+		clear(behind[:i+1])
+		next.behind = behind[i+1:]
+		n.line(next)
+	}
 }
 
 // Start sends the new questions, unless they wait for company. It is due after the host's.
@@ -134,6 +145,7 @@ func (n *Notes) send(x *question) {
 }
 
 func (n *Notes) sendQuestion(x *question, to cluster.NodeID, toDesk bool) {
+	x.inquiry.sent++
 	m := peerproto.Question{Asker: n.env.Self(), ToDesk: toDesk}
 	m.Question = clientproto.Question{ID: x.id, Reference: x.Reference, Entity: x.inquiry.Entity, Key: x.inquiry.Key}
 	n.env.Out.Send(to, m.Append(n.env.Out.Scratch()))
@@ -147,10 +159,13 @@ func (n *Notes) askDesk(x *question) {
 
 // repeat asks wherever the note may be.
 func (n *Notes) repeat(x *question, desk bool) {
-	x.repeats++
-	x.repeatAt = n.env.Now + min(max((n.env.Now-x.since)/2, firstRepeat), slowestRepeat)
+	x.repeats, x.lastRepeat = x.repeats+1, n.env.Now
+	n.repeatAfter(x, n.pause(x))
 	if desk {
 		n.askDesk(x)
+	}
+	if x.toRecord() {
+		return
 	}
 	for _, key := range [...]string{blockKey(x.Writer, x.Call), ownKey(x.Writer, x.Call)} {
 		m := peerproto.ReadNote{ID: x.id, Key: storedName(key), Call: x.Call}
@@ -174,15 +189,21 @@ func (n *Notes) heardReply(from cluster.NodeID, m *peerproto.Reply) {
 		a.places[strings.Clone(name)] = from
 	}
 	if m.State == clientproto.Unknown {
+		if x.toRecord() && !m.FromWriter {
+			x.inquiry.missed++
+		}
 		if x.repeats == 0 {
 			n.repeat(x, x.direct && !m.FromWriter)
 		}
 		return
 	}
+	a.agenda.rations.reward(x)
 	parts := parse(m.Parts)
 	if m.State == clientproto.SoFar {
 		for _, y := range n.answer(x, parts) {
-			n.post(y)
+			if y.inquiry != nil {
+				n.post(y)
+			}
 		}
 		return
 	}
@@ -208,21 +229,4 @@ func (n *Notes) answer(x *question, parts []part) []*question {
 	}
 	n.goOn(q)
 	return behind
-}
-
-func (n *Notes) repeatQuestions() {
-	a, repeats := &n.asking, 0
-	for _, x := range a.all {
-		switch q := x.inquiry; {
-		case q == nil:
-		case n.endIfDue(q):
-			for _, y := range a.close(x) {
-				n.line(y)
-			}
-		case n.env.Now >= x.repeatAt && repeats < repeatsInTick:
-			repeats++
-			n.repeat(x, true)
-		}
-	}
-	a.all = slices.DeleteFunc(a.all, func(x *question) bool { return x.inquiry == nil })
 }

@@ -15,25 +15,25 @@ const maxBequeathed = 1 << 20
 func staysUp(n *cluster.Node) bool { return n != nil && n.State == cluster.Up && !n.Restarting }
 
 func (n *Notes) bequeath() {
-	view, all := n.env.View, &n.inquiries
-	if len(all.forHomes) == 0 {
+	all, self := &n.inquiries, n.env.View.Node(n.env.Self())
+	before := all.bequeathing
+	if all.bequeathing = self != nil && (self.Restarting || self.State == cluster.Leaving); all.bequeathing && !before {
+		for _, x := range n.asking.agenda.open() {
+			n.passOn(x.inquiry)
+		}
+	}
+}
+
+func (n *Notes) passOn(q *inquiry) {
+	if q.ended || q.hasHeir || !q.atHome() {
 		return
 	}
-	if self := view.Node(n.env.Self()); self == nil || !self.Restarting && self.State != cluster.Leaving {
-		return
-	}
-	for _, x := range n.asking.all {
-		q := x.inquiry
-		if q == nil || q.ended || q.hasHeir || !q.atHome() {
-			continue
-		}
-		q.hasHeir = true
-		if heir := heirOf(view, q.Subject); heir != 0 && all.bequeathed+event.SizeOfIDs(q.after) <= maxBequeathed {
-			m := peerproto.Inquiry{Subject: q.Subject, After: q.after, StoredAt: q.storedAt, GiveUpAt: q.giveUpAt}
-			message := m.Append(n.env.Out.Scratch())
-			all.bequeathed += len(message)
-			n.env.Out.Send(heir, message)
-		}
+	q.hasHeir = true
+	if all, heir := &n.inquiries, heirOf(n.env.View, q.Subject); heir != 0 && all.bequeathed+event.SizeOfIDs(q.after) <= maxBequeathed {
+		m := peerproto.Inquiry{Subject: q.Subject, After: q.after, StoredAt: q.storedAt, GiveUpAt: q.giveUpAt}
+		message := m.Append(n.env.Out.Scratch())
+		all.bequeathed += len(message)
+		n.env.Out.Send(heir, message)
 	}
 }
 

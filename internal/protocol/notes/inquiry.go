@@ -36,16 +36,19 @@ type lead struct {
 
 // toProducer reports whether its writer stands for a database or a topic, whose events may be held where rove can't see.
 func (l lead) toProducer() bool {
-	return strings.HasPrefix(l.Writer, "db.") || strings.HasPrefix(l.Writer, causal.RecordWriter(""))
+	return strings.HasPrefix(l.Writer, "db.") || l.toRecord()
 }
+
+// toRecord reports whether it names a record of a topic. Only a connector answers for that, and no note is stored.
+func (l lead) toRecord() bool { return strings.HasPrefix(l.Writer, causal.RecordWriter("")) }
 
 // inquiry follows references until it knows all that their notes say of one key.
 type inquiry struct {
 	event.Subject
 	after    []event.ID // as it was sent
 	giveUpAt time.Duration
-	// storedAt is set if the event's home asks.
-	storedAt time.Duration
+	// storedAt and beganAt are set if the event's home asks.
+	storedAt, beganAt time.Duration
 	// done, if set, is called in place of the host.
 	done func()
 
@@ -55,10 +58,12 @@ type inquiry struct {
 	// openToProducers counts those of them whose leads are toProducer, and producerUnsure says that the answer to such a lead had doubt.
 	openToProducers int
 	producerUnsure  bool
-	ended           bool
-	hasHeir         bool
-	spareOf         string // the writer whose spare room it has, if any
-	walk            walk
+	// sent counts the times that its questions were sent, and missed those at which their topic had no connector.
+	sent, missed int
+	ended        bool
+	hasHeir      bool
+	spareOf      string // the writer whose spare room it has, if any
+	walk         walk
 
 	sure, maybe []event.ID
 	unsure      bool
@@ -81,6 +86,8 @@ type inquiries struct {
 	forHomes   map[event.Subject]*inquiry
 	spare      map[string]int // in use, by writer
 	bequeathed int            // bytes
+	// bequeathing says that the node is about to stop, and has passed on those that it had.
+	bequeathing bool
 }
 
 // firstWriter returns the name of the process behind the first of some references.
@@ -160,9 +167,12 @@ func (n *Notes) AskAtHome(name string, questions []monitor.Question) {
 }
 
 func (n *Notes) beginAtHome(s event.Subject, after []event.ID, storedAt, giveUpAt time.Duration) {
-	q := &inquiry{storedAt: storedAt}
+	q := &inquiry{storedAt: storedAt, beganAt: n.env.Now}
 	n.inquiries.forHomes[s] = q
 	n.goOn(n.begin(q, s, after, giveUpAt))
+	if n.inquiries.bequeathing {
+		n.passOn(q)
+	}
 }
 
 func (n *Notes) begin(q *inquiry, s event.Subject, after []event.ID, giveUpAt time.Duration) *inquiry {

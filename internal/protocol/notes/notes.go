@@ -35,11 +35,12 @@ type Notes struct {
 	env  *env.Env
 	host Host
 
-	inquiries inquiries
-	asking    asking
-	cache     cache
-	writers   writers
-	desk      desk
+	inquiries  inquiries
+	asking     asking
+	hindrances hindrances
+	cache      cache
+	writers    writers
+	desk       desk
 }
 
 // New returns a node's part. Only Tick and ViewChanged may be called before the node has a view.
@@ -79,9 +80,9 @@ func (n *Notes) Receive(from cluster.NodeID, message []byte) error {
 // Tick repeats questions and claims, and gives up on old questions.
 func (n *Notes) Tick() {
 	n.cache.tick(n.env.Now, n.env.RetainIdle)
+	n.noteHindrances()
 	n.resumeInquiries()
 	n.repeatQuestions()
-	n.bequeath()
 	n.renewClaims()
 	n.desk.tick(n.env.Now)
 }

@@ -1,6 +1,7 @@
 package notes
 
 import (
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
@@ -26,12 +27,16 @@ func (n *Notes) firstTry(storedAt time.Duration) time.Duration {
 
 // endIfDue ends an inquiry whose time is up, and reports whether it has ended.
 func (n *Notes) endIfDue(q *inquiry) bool {
-	now, lastTry := n.env.Now, n.lastTry()
+	if q.ended {
+		return true
+	}
+	if q.atHome() {
+		if at := n.lastHindered(q); at > q.beganAt {
+			q.giveUpAt = max(q.giveUpAt, at+n.lastTry())
+		}
+	}
 	switch {
-	case q.ended, now+lastTry < q.giveUpAt:
-	case q.atHome() && n.isHindered(q):
-		q.giveUpAt = now + lastTry
-	case now < q.giveUpAt:
+	case n.env.Now < q.giveUpAt:
 	case q.atHome(), q.done != nil:
 		n.deliver(q)
 	default:
@@ -43,9 +48,41 @@ func (n *Notes) endIfDue(q *inquiry) bool {
 // atHome holds also once the node has lost the shard, since it can still hear a reply.
 func (q *inquiry) atHome() bool { return q.storedAt != 0 }
 
-// isHindered reports whether a reply may be held up by a cut, or behind its writer's backlog of events.
-func (n *Notes) isHindered(q *inquiry) bool {
-	now, backlog := n.env.Now, n.env.Watermarks.Backlog()
-	return n.env.Watermarks.SinceRound(now) > outOfTouch ||
-		backlog != 0 && backlog-limits.BacklogNotice <= q.storedAt && now-q.storedAt < (limits.BacklogTimeouts-1)*n.env.Pending
+// hindrances are the recent times at which a reply may have been held up by a cut, or behind its writer's backlog of events.
+type hindrances struct {
+	cutAt    time.Duration
+	backlogs []backlog // both of their times rise
+}
+
+type backlog struct{ since, seenAt time.Duration }
+
+// note is due at each tick. It forgets what is older than a span.
+func (h *hindrances) note(now, sinceRound, backlogSince, span time.Duration) {
+	if sinceRound > outOfTouch {
+		h.cutAt = now
+	}
+	h.backlogs = slices.DeleteFunc(h.backlogs, func(b backlog) bool { return now-b.seenAt > span || backlogSince != 0 && b.since >= backlogSince })
+	if backlogSince != 0 {
+		h.backlogs = append(h.backlogs, backlog{backlogSince, now})
+	}
+}
+
+func (n *Notes) noteHindrances() {
+	if now := n.env.Now; len(n.inquiries.forHomes) > 0 {
+		n.hindrances.note(now, n.env.Watermarks.SinceRound(now), n.env.Watermarks.Backlog(), n.lastTry())
+	}
+}
+
+// lastHindered returns the last such time for an inquiry, or 0. A backlog counts if it began before the event was stored, and not for ever.
+// It holds up no reply of a connector that is not there, and waiting for those would keep the backlog alive.
+func (n *Notes) lastHindered(q *inquiry) time.Duration {
+	if q.missed > 0 && q.missed >= q.sent && q.open == 1 {
+		return n.hindrances.cutAt
+	}
+	for _, b := range slices.Backward(n.hindrances.backlogs) {
+		if b.since-limits.BacklogNotice <= q.storedAt {
+			return max(n.hindrances.cutAt, min(b.seenAt, q.storedAt+(limits.BacklogTimeouts-1)*n.env.Pending))
+		}
+	}
+	return n.hindrances.cutAt
 }
