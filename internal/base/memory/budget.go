@@ -51,6 +51,9 @@ func (b Budget) Garbage() int { return b.share(12, 15) }
 // Monitors is for those that stay at a host between events.
 func (b Budget) Monitors() int { return b.share(8, 5) }
 
+// Readers is for the verdicts that wait for followers and listings.
+func (b Budget) Readers() int { return b.Bytes() / 8 }
+
 // Events is for those that a node has admitted and not yet judged.
 func (b Budget) Events() int { return b.share(16, 10) }
 

@@ -33,6 +33,9 @@ type Reader interface {
 // Feed merges every shard's verdicts for one reader.
 type Feed struct {
 	request.Selection
+	// Room, if set, is how many more bytes the reader may hold. One that has none still gets a page at a time, unless it has paused.
+	Room func() int
+
 	calls  *Calls
 	id     uint64
 	reader Reader
@@ -110,7 +113,7 @@ func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 // Histories are those that the places offered so far are in. See Cursor.
 func (f *Feed) Histories() []cluster.History { return f.histories }
 
-// Pause leaves verdicts on their homes' disks until Resume. The pages that are on their way are still offered.
+// Pause leaves verdicts on their homes' disks until Resume. The pages that are on their way are still offered, as far as there is Room.
 func (f *Feed) Pause() { f.paused = true }
 
 // Resume ends a pause.
@@ -127,6 +130,18 @@ func (f *Feed) end(err error) {
 		f.reader.End(err)
 		f.reader.Flush()
 	}
+}
+
+func (f *Feed) room() int {
+	if f.Room == nil {
+		return maxWindow
+	}
+	return min(f.Room(), maxWindow)
+}
+
+// takes reports whether a page that comes in its turn is offered, or else left to be read again.
+func (f *Feed) takes(p *peerproto.Page) bool {
+	return !f.paused || (p.Answer || f.overrun <= maxOverrun) && len(p.Items) < f.room()
 }
 
 // wants reports whether the feed has more to read from a shard.
@@ -176,7 +191,7 @@ func (f *Feed) page(p *peerproto.Page) {
 		f.overrun += len(p.Items)
 	}
 	s.known = max(s.known, p.Through)
-	fits := p.After <= s.after && (p.Through > s.after || p.History > s.history) && (p.Answer || f.overrun <= maxOverrun)
+	fits := p.After <= s.after && (p.Through > s.after || p.History > s.history) && f.takes(p)
 	switch {
 	case fits && !f.offer(p):
 		s.askAt = min(s.askAt, now+refusalPause)

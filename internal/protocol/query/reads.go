@@ -16,6 +16,8 @@ const (
 	// So many shards that are a little behind catch up together.
 	smallPage, largePage = peerproto.SmallPage, 64 << 10
 	pageGrowth           = 4
+	// tightPage is for a reader that has no room.
+	tightPage = 16 << 10
 	// longestResend is the longest wait before a read is repeated.
 	longestResend = time.Second
 	// holdEvery is how often a feed that can't read on asks the homes to keep its verdicts.
@@ -76,11 +78,11 @@ func (f *Feed) release(shard int) {
 // askForMore gives the shards that are behind their turns, as far as the window allows.
 // Going round the shards in order spreads the reads over the homes.
 func (f *Feed) askForMore() {
-	for f.behind > 0 && !f.paused && !f.closed && f.window.open(f.calls.env.Now) {
+	for f.behind > 0 && !f.paused && !f.closed && f.window.open(f.calls.env.Now, f.room()) {
 		f.lastAsked = (f.lastAsked + 1) % len(f.shards)
 		if s := &f.shards[f.lastAsked]; s.stage == behind {
 			f.behind--
-			f.ask(f.lastAsked, min(pageGrowth*s.read.limit, largePage))
+			f.ask(f.lastAsked, min(pageGrowth*s.read.limit, largePage, max(f.room(), tightPage)))
 			s.read.claim = f.window.claim(s.read.limit)
 		}
 	}

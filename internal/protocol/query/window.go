@@ -43,11 +43,11 @@ func (w *flow) yield(busy bool, nodes int) {
 	}
 }
 
-func (w *window) open(now time.Duration) bool {
+func (w *window) open(now time.Duration, room int) bool {
 	if now >= w.step+stepEvery {
 		w.step, w.fresh = now, 0
 	}
-	return w.fresh < cmp.Or(w.pace, stepBytes) && w.asked < maxWindow
+	return w.fresh < cmp.Or(w.pace, stepBytes) && (w.asked == 0 || w.asked < room)
 }
 
 func (w *window) claim(bytes int) claim {

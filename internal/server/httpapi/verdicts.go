@@ -24,6 +24,8 @@ const (
 	cursorBytes = 256 << 10
 	// heldBytes of lines are sent even in the middle of a batch, where no cursor can stand.
 	heldBytes = 2 * cursorBytes
+	// followerBytes take their place for a follower, whose lines wait for no cursor.
+	followerBytes = 32 << 10
 	// maxFormBytes is room for any cursor.
 	maxFormBytes    = 256 << 10
 	listingAttempts = 3
@@ -187,12 +189,19 @@ func (o *verdictWriter) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
+func (o *verdictWriter) mostHeld() int {
+	if o.follow {
+		return followerBytes
+	}
+	return heldBytes
+}
+
 func (o *verdictWriter) add(verdicts []verdict.Verdict) error {
 	for i := range verdicts {
 		if !o.filter.Matches(&verdicts[i]) {
 			continue
 		}
-		if len(o.lines) >= heldBytes {
+		if len(o.lines) >= o.mostHeld() {
 			o.server.awaitReader(o.w)
 			if err := o.send(); err != nil {
 				return err
@@ -230,7 +239,7 @@ func (o *verdictWriter) send() error {
 		return err
 	}
 	o.lines = o.lines[:0]
-	if cap(o.lines) > 4*cursorBytes {
+	if cap(o.lines) > 2*o.mostHeld() {
 		o.lines = nil
 	}
 	return http.NewResponseController(o.w).Flush()

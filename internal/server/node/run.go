@@ -42,6 +42,7 @@ import (
 // node is the core with its sockets and disk. It implements httpapi.Backend.
 type node struct {
 	framesUnread uint64 // used by the loop
+	subscribers  subscribers
 
 	cfg     Config
 	secrets *access.Secrets

@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/query"
 	"rove.example/rove/internal/server/httpapi"
 )
@@ -17,8 +20,12 @@ import (
 const (
 	// maxUnread is how many bytes may wait for a subscriber before its feed is paused.
 	maxUnread = 1 << 20
-	// batchBytes is how much Next decodes at a time, so that a slow subscriber still gets its cursors.
-	batchBytes = 32 << 10
+	// batchBytes is how much Next decodes at a time. A slow subscriber keeps that as verdicts and as lines, at many times the size.
+	batchBytes = 8 << 10
+	// keptBytes is the largest buffer that is kept while it is hardly used.
+	keptBytes = 32 << 10
+	// pageBytes is the size of a page.
+	pageBytes = 40
 	// maxQuiet is the longest that Next waits.
 	maxQuiet = 450 * time.Millisecond
 )
@@ -28,6 +35,7 @@ type subscription struct {
 	node     *node
 	outcomes verdict.Outcomes
 	wake     chan struct{} // holds one ring
+	held     atomic.Int64  // the size of unread and taken
 
 	// These belong to the core's goroutine.
 	feed   *query.Feed
@@ -50,6 +58,7 @@ type offers struct {
 	items     []byte
 	pages     []page
 	histories []cluster.History // that the pages are in
+	paused    bool              // the feed waits for them to be taken
 }
 
 type page struct {
@@ -58,17 +67,28 @@ type page struct {
 	start, end int // in items
 }
 
-func (o *offers) full() bool {
-	const pageBytes = 40
-	return len(o.items)+pageBytes*len(o.pages) > maxUnread
-}
+func (o *offers) used() int { return len(o.items) + pageBytes*len(o.pages) }
+func (o *offers) size() int { return cap(o.items) + pageBytes*cap(o.pages) }
 
-// emptied keeps the buffers, unless they are left over from catching up.
-func (o *offers) emptied() offers {
-	if cap(o.items) > maxUnread && len(o.items) < batchBytes {
+// emptied keeps the buffers, unless they are left over from catching up, or take room that the subscription lacks.
+func (o *offers) emptied(room int) offers {
+	if o.size() > keptBytes && (o.used() < o.size()/32 || room <= 0) {
 		return offers{}
 	}
 	return offers{items: o.items[:0], pages: o.pages[:0]}
+}
+
+// room is how much more the subscription may hold.
+func (s *subscription) room() int {
+	return s.node.subscribers.room(s.node.cfg.Memory.Readers(), int(s.held.Load()))
+}
+
+// hold counts a change in the size of its buffers.
+func (s *subscription) hold(more int) {
+	if more != 0 {
+		s.held.Add(int64(more))
+		s.node.subscribers.bytes.Add(int64(more))
+	}
 }
 
 // Subscribe implements httpapi.Backend.
@@ -83,12 +103,14 @@ func (n *node) Subscribe(after string, wanted request.Selection) (httpapi.Subscr
 	}
 	s := &subscription{node: n, outcomes: wanted.Outcomes, wake: make(chan struct{}, 1)}
 	s.quiet = time.AfterFunc(maxQuiet, s.Flush)
+	n.subscribers.count.Add(1)
 	err := n.command(context.Background(), func(done func(error)) {
 		calls := n.core.Enter().Calls()
 		calls.Open(after, wanted, func(from *query.Opening, err error) {
 			if err == nil && !s.closed {
 				s.cursor = from.Cursor
 				s.feed = calls.Subscribe(from, s)
+				s.feed.Room = s.room
 			}
 			done(err)
 		})
@@ -118,10 +140,11 @@ func (s *subscription) Offer(shard int, through query.Place, items []byte) bool 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	o := &s.unread
+	o, size := &s.unread, s.unread.size()
 	o.pages = append(o.pages, page{shard, through, len(o.items), len(o.items) + len(items)})
 	o.items, o.histories = append(o.items, items...), s.feed.Histories()
-	if o.full() {
+	if s.hold(o.size() - size); o.used() > maxUnread || o.used() > batchBytes && s.room() <= 0 {
+		o.paused = true
 		s.feed.Pause()
 		s.Flush()
 	}
@@ -154,12 +177,30 @@ func (s *subscription) Next(ctx context.Context) ([]verdict.Verdict, error) {
 		}
 	}
 	s.verdicts = s.verdicts[:0]
-	for bytes := 0; bytes < batchBytes && s.returned < len(s.taken.pages); s.returned++ {
-		p := s.taken.pages[s.returned]
-		s.verdicts = query.ReadItems(s.verdicts, s.taken.items[p.start:p.end], s.outcomes)
-		s.cursor.Places[p.shard], s.cursor.Histories, bytes = p.through, s.taken.histories, bytes+p.end-p.start
+	for left := batchBytes; left > 0 && s.returned < len(s.taken.pages); {
+		items := s.nextItems(left)
+		s.verdicts, left = query.ReadItems(s.verdicts, items, s.outcomes), left-len(items)
 	}
 	return s.verdicts, nil
+}
+
+// nextItems returns the rest of a page, or about so many bytes of it, and moves the cursor past them.
+func (s *subscription) nextItems(bytes int) []byte {
+	p := &s.taken.pages[s.returned]
+	items, through := s.taken.items[p.start:p.end], p.through
+	if len(items) > bytes {
+		r := codec.NewReader(items)
+		for len(items)-r.Len() < bytes && r.Err() == nil {
+			through.After, _, _ = peerproto.ReadItem(&r)
+		}
+		items = items[:len(items)-r.Len()]
+	}
+	if p.start += len(items); p.start == p.end {
+		through = p.through
+		s.returned++
+	}
+	s.cursor.Places[p.shard], s.cursor.Histories = through, s.taken.histories
+	return items
 }
 
 // take waits for offers, and takes all that there are. It returns the feed's end once none are left.
@@ -170,12 +211,17 @@ func (s *subscription) take(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	emptied := s.taken.emptied(s.room())
+	if emptied.size() < s.taken.size() {
+		s.hold(-s.taken.size())
+		s.verdicts = nil // they alias the buffer
+	}
 	s.mu.Lock()
-	s.taken, s.unread, s.returned = s.unread, s.taken.emptied(), 0
+	s.taken, s.unread, s.returned = s.unread, emptied, 0
 	end := s.end
 	s.mu.Unlock()
 
-	if s.taken.full() {
+	if s.taken.paused {
 		s.node.poller.Post(func() {
 			s.node.core.Enter()
 			s.feed.Resume()
@@ -203,5 +249,7 @@ func (s *subscription) Close() {
 		if s.feed != nil {
 			s.feed.Close()
 		}
+		s.hold(-int(s.held.Load()))
+		s.node.subscribers.count.Add(-1)
 	})
 }
