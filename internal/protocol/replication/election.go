@@ -209,14 +209,19 @@ const (
 
 // weigh counts the acceptors that may have synced an entry without showing it. It takes a quorum of them to hide a commit.
 func (g *Group) weigh(epoch cluster.Epoch) evidence {
+	return g.weighWith(epoch, func(cluster.NodeID) bool { return false })
+}
+
+// weighWith takes some of the silent acceptors to have promised, with logs that have not gone back.
+func (g *Group) weighWith(epoch cluster.Epoch, assumed func(cluster.NodeID) bool) evidence {
 	silent, restarted, bad := 0, 0, 0
 	for _, a := range epoch.Acceptors {
 		p := g.election.find(a.Node)
 		switch {
-		case p == nil:
+		case p == nil && !assumed(a.Node):
 			silent++
 		case !a.Restarted:
-		case a.Replaced, g.hasGoneBack(p) && !g.restored:
+		case a.Replaced, p != nil && g.hasGoneBack(p) && !g.restored:
 			restarted, bad = restarted+1, bad+1
 		default:
 			restarted++
@@ -273,9 +278,9 @@ func (g *Group) takeBestLog(m *promiseMessage) {
 	g.machine.StateChanged()
 }
 
-// Stuck reports whether the member has campaigned for a while, and the acceptors in reach may all lack a commit.
+// Stuck reports whether the member has campaigned for a while, and the acceptors that work may all lack a commit.
 func (g *Group) Stuck() bool {
-	if g.State() != Campaigning || g.election.evidence != lacking {
+	if g.State() != Campaigning || g.election.evidence != lacking || g.mayYetSuffice() {
 		return false
 	}
 	since := g.election.began
@@ -283,4 +288,15 @@ func (g *Group) Stuck() bool {
 		since = g.epochBegan
 	}
 	return g.node.Now()-since >= stuckAfter
+}
+
+// mayYetSuffice reports whether acceptors that work have yet to promise, and may then end the election. Those are only slow.
+func (g *Group) mayYetSuffice() bool {
+	awaited := func(node cluster.NodeID) bool { return g.election.find(node) == nil && g.node.Working(node) }
+	if !slices.ContainsFunc(g.placement.Acceptors(), awaited) {
+		return false
+	}
+	return !slices.ContainsFunc(append(slices.Clip(g.placement.Unsealed()), g.placement.Present()), func(epoch cluster.Epoch) bool {
+		return g.weighWith(epoch, awaited) == lacking
+	})
 }

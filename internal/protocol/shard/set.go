@@ -93,8 +93,8 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 		Send: e.Out.Send, Unplaced: s.unplaced, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries, Woke: s.woke,
 		ReleaseAt: func(deferrable bool) time.Duration { return e.Beat.ReleaseAt(deferrable) },
 		Witnessed: &e.Witnessed, Share: e.Share, HearsThird: func() bool { return e.HearsThird },
-		Readable: replica.Readable,
-		Queued:   func(to cluster.NodeID) bool { return e.QueueTimes[to].Any > 0 },
+		Readable: replica.Readable, Working: func(id cluster.NodeID) bool { return e.View.Node(id).Working() },
+		Queued: func(to cluster.NodeID) bool { return e.QueueTimes[to].Any > 0 },
 	})
 	s.listChores()
 	if err := s.logs.Load(s.group); err != nil {

@@ -642,8 +642,8 @@ var bugs = []bug{
 	},
 	{
 		name: "slow-election-is-lost", file: "protocol/replication/election.go",
-		old: "if len(g.placement.Past) > 0 {", with: "if len(g.placement.Past) > 0 || PLANTED {",
-		tests: []string{"TestSlowTakeoverIsNotALostShard"},
+		old: "|| g.mayYetSuffice() {", with: "|| g.mayYetSuffice() && !PLANTED {",
+		tests: []string{"TestAShardWhoseAcceptorsAreOnlySlowIsNotLost"},
 	},
 	{
 		name: "outage-forgotten", file: "protocol/shard/repair.go",
