@@ -47,6 +47,8 @@ The marks are noisy. One killed node at 5,000 events/s gave 2,001 inconclusive v
 A second run killed one of five nodes for a second, at 2,000 events/s. Its gap of 2.1 s marked 2,001 of the run's 9,380 keys, which is all that were live, and all 12,387 other verdicts had the cluster's counts.
 So a shorter gap would not help: any key may send its next event to any node. Only a list of the keys in the lost half second would, and that must outlive the crash, so it would need a sync or a second node on the path of events. It was not built.
 
+Filters and marks were [made to follow one rule](what-a-backtest-may-hide.md) later.
+
 ## What is left
 
 A key whose first archived event comes after a gap may have begun in it. Unless its entity has `starts`, that can't be told for `--retain-idle`. So after one crash, or in an archive that began late, such keys' doubt is `dropped`, and so is a violation among records from Kafka, which all resume.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/archive"
 )
@@ -26,10 +27,12 @@ func (c *Connected) openArchive(out *Output, dir, rulesPath string) (*archive.Ar
 	if err != nil {
 		return nil, nil, err
 	}
-	c.known = files.Connectors
+	c.known, c.inForce = files.Connectors, files.InForce
 	b := &archive.Backtest{}
 	if b.Rules = files.InForce; rulesPath != "" {
 		b.Rules, err = c.readRules(out, rulesPath, dir)
+	} else if files.RulesLost != "" {
+		err = fmt.Errorf("%s, which has the cluster's last rules, is cut short or not there: put it back, or give rules with --rules", files.RulesLost)
 	} else if b.Rules == nil {
 		err = fmt.Errorf("%s has none of the cluster's rules: give some with --rules", dir)
 	}
@@ -112,11 +115,20 @@ func (c *CheckCmd) checkArchive(ctx context.Context, out *Output, shown verdict.
 	if err = cmp.Or(context.Cause(ctx), err); err != nil {
 		return err
 	}
-	if noteCoverage(out, files, b); b.Events.Load() == 0 && b.Unruled.Load() > 0 {
+	switch noteCoverage(out, files, b); {
+	case b.Events.Load() == 0 && b.Unruled.Load() > 0:
 		return fmt.Errorf("%s has no event of any entity that the rules name", c.Events)
-	}
-	if b.Against == nil {
+	case b.Events.Load() == 0 && files.Entity != "":
+		return fmt.Errorf("%s has no events: it keeps only the entity %q", c.Events, files.Entity)
+	case b.Events.Load() == 0:
+		return fmt.Errorf("%s has no events", c.Events)
+	case b.Recent.Load() == 0:
+		return fmt.Errorf("%s has no events since %s", c.Events, localTime(b.Since))
+	case b.Against == nil:
 		return all.conclude(out, b.Rules, int(b.Events.Load()), "verdicts")
+	}
+	if marks := int(b.SharedMarks.Load()); marks > 0 {
+		out.Notef("under both sets of rules, %s got a * verdict, which is no difference", plural(marks, "key"))
 	}
 	if gone > 0 {
 		out.Notef("the new rules no longer give %s", plural(gone, "verdict"))
@@ -140,7 +152,7 @@ func (s *checkShare) add(now, was *verdict.Verdict) {
 			s.printer.printChange(nil, was)
 		}
 	case !s.count(now) && (was == nil || !s.shows(was)):
-	case s.compares && now.Entity != archive.GapEntity:
+	case s.compares && now.Entity != archive.GapEntity && now.Entity != event.ProcessEntity:
 		s.printer.printChange(now, was)
 	default:
 		_ = s.printer.Print(now) // into a buffer

@@ -16,7 +16,7 @@ type RulesCheckCmd struct {
 
 // Run prints the warnings. Mistakes are an error.
 func (c *RulesCheckCmd) Run(ctx context.Context, out *Output) error {
-	set, err := readRulesFor(out, c.File, c.Events)
+	set, err := readRulesFor(out, c.File, c.Events, nil)
 	if err != nil {
 		return err
 	}

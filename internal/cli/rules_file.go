@@ -34,11 +34,11 @@ func compileFile[T any](out *Output, path string, parse func([]byte) (T, error))
 	return text, compiled, err
 }
 
-// readRulesFor is readRules for a command that reads a file of events too.
-func readRulesFor(out *Output, path, eventsPath string) (*rules.Set, error) {
+// readRulesFor is readRules for a command that reads events too. inForce has the rules of their cluster, or is nil.
+func readRulesFor(out *Output, path, eventsPath string, inForce *rules.Set) (*rules.Set, error) {
 	if path == "-" && eventsPath == "-" {
 		return nil, errors.New("the rules and the events can't both come from standard input")
 	}
-	_, set, err := readRules(out, path)
+	_, set, err := compileFile(out, path, func(text []byte) (*rules.Set, error) { return rules.ParseAmong(text, inForce) })
 	return set, err
 }

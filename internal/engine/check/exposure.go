@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -23,9 +24,11 @@ import (
 // Coverage says which arrivals are known.
 type Coverage struct {
 	gaps []cluster.Span // in order, and apart
-	// through is the time after which any event may be missing.
-	through time.Duration
-	breaks  []logBreak
+	// Any event may be missing after through, and up to begun unless that is 0.
+	begun, through time.Duration
+	// losses has the times in which a process that was given up may have run.
+	losses []cluster.Span
+	breaks []logBreak
 	// retentions are in order. No key was forgotten sooner than leastMemory after its last event.
 	retentions  []retention
 	leastMemory time.Duration
@@ -66,11 +69,23 @@ func (c *Coverage) AddGap(from, to time.Time) {
 	c.gaps = slices.Replace(c.gaps, first, end, gap)
 }
 
+// AddBeginning is AddGap for the time before an archive began. It marks no key, since every key that was live then would get a mark.
+func (c *Coverage) AddBeginning(to time.Time) { c.begun = max(c.begun, clockOf(to)+clockSlack) }
+
+// AddLoss says that a process was given up with the events that it may have emitted between two times.
+func (c *Coverage) AddLoss(from, to time.Time) {
+	c.losses = append(c.losses, cluster.Span{From: clockOf(from), To: clockOf(to)})
+}
+
 func (c *Coverage) firstEnding(from time.Duration) int {
 	return sort.Search(len(c.gaps), func(i int) bool { return c.gaps[i].To >= from })
 }
 
 func (c *Coverage) hasGap(from, to time.Duration) bool {
+	return c.begun != 0 && from <= c.begun || c.hasLaterGap(from, to)
+}
+
+func (c *Coverage) hasLaterGap(from, to time.Duration) bool {
 	i := c.firstEnding(from)
 	return to > c.through || i < len(c.gaps) && c.gaps[i].From <= to
 }
@@ -84,24 +99,29 @@ type exposure struct {
 	// heard has the latest arrival from each process, if there are gaps.
 	heard   map[string]time.Duration
 	doubted bool // some event is only unsure in this history
+	// Up to clear, the key has met no gap. After it has, clear is Forever.
+	clear time.Duration
 }
 
-// begin takes the key's first events. Any before them would be a start's concurrents, or have expired with their monitor.
+// begin takes the key's first events. Any before them would have waited for those, or have expired with their monitor.
 func (x *exposure) begin(entity *rules.Entity, events []event.Event, first, retainIdle time.Duration) {
-	x.first, x.last, x.born = first, first, first-retainIdle
+	x.first, x.last, x.born, x.clear = first, first, first-max(retainIdle, x.pending), first-x.pending
 	for i := range events {
 		if typ := entity.Type(events[i].Type); typ != nil && typ.Starts {
-			x.born = first
+			x.born = first - x.pending
 		}
 	}
 }
 
-// admit makes an event unsure if it resumes generations that may lie in a gap. It reports whether the key's first gap has begun since its last event.
+// admit makes an event unsure if it resumes generations that may lie in a gap. It reports whether the key has now met its first gap.
 func (x *exposure) admit(e *event.Event, now time.Duration) (crossed bool) {
-	crossed, x.last = !x.hasGap(x.born, x.last) && x.hasGap(x.last, now), now
+	crossed = x.clear != monitor.Forever && x.hasLaterGap(x.clear, now)
+	if x.last, x.clear = now, max(x.clear, now); crossed {
+		x.clear = monitor.Forever
+	}
 	x.doubted = x.doubted || e.HasReferences() // their answer is missing
 	process := processOf(e).name
-	if process == "" || len(x.gaps) == 0 && now <= x.through {
+	if process == "" || len(x.gaps) == 0 && x.begun == 0 && now <= x.through {
 		return crossed
 	}
 	latest, known := x.heard[process]

@@ -16,6 +16,8 @@ const (
 	UnheardType = "\x00unheard"
 	// UnsettledType says that a doubt did not settle for another cause.
 	UnsettledType = "\x00unsettled"
+	// DecidedType says that the rule which its Attrs name was satisfied or violated. It is needed only near the history's end.
+	DecidedType = "\x00decided"
 )
 
 func isHindsight(e *event.Event) bool {
@@ -47,20 +49,25 @@ func (h *hindsight) add(events []event.Event, arrivals []time.Duration) {
 	*h = append(*h, end)
 }
 
-// hindrance returns the type of what keeps a doubt from settling at a time, or "".
-// A verdict says nothing of a doubt from before its trigger. With no trigger, it says nothing of one that has settled since.
-func (h hindsight) hindrance(due time.Duration) (typ string) {
-	settled := false
+// hindrance returns the type of what keeps a doubt from settling at a time, or "", and whether some doubt has settled since.
+// A verdict says nothing of a doubt from before its trigger. With no trigger, it says nothing of one that has settled since,
+// or that is older than a trigger which brought it.
+func (h hindsight) hindrance(due time.Duration) (typ string, settled bool) {
 	for _, end := range h {
 		switch {
 		case end.typ == SettledType:
 			settled = settled || due <= end.at
-		case end.from > due, settled && !end.hasTrigger:
+		case end.from > due, !end.hasTrigger && (settled || h.cameWithTrigger(end.at, due)):
 		case end.typ == UnsettledType && due <= end.at:
-			return UnsettledType
+			return UnsettledType, settled
 		case end.typ == UnheardType && due <= end.at+clockSlack: // the backtest must give up too
 			typ = UnheardType
 		}
 	}
-	return typ
+	return typ, settled
+}
+
+// cameWithTrigger reports whether the verdicts of a time were given as a trigger arrived, which it did after another time.
+func (h hindsight) cameWithTrigger(at, after time.Duration) bool {
+	return slices.ContainsFunc(h, func(end ending) bool { return end.at == at && end.from > max(after, at-timeoutLag) })
 }

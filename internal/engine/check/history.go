@@ -54,6 +54,8 @@ type History struct {
 	folder *folder
 	judges []*judge // of Rules, and of Against
 	differ differences
+	// reach is the earliest time at which the key may have had an event, if it has one from Since on. Otherwise it is Forever.
+	reach time.Duration
 
 	entity, key string
 	theirs      *rules.Entity // in force, or nil
@@ -69,6 +71,8 @@ type History struct {
 	begun, undecided bool
 	hindsight        hindsight
 	gaveUp           givingUp
+	// decided has the instances that the cluster has decided near the history's end.
+	decided map[verdict.Instance]bool
 }
 
 // judge is one set's monitor.
@@ -78,6 +82,10 @@ type judge struct {
 	isOld   bool
 	// early has the triggers from before Since that may yet get a verdict after it.
 	early map[event.ID]bool
+	// earlyMark is the "*" verdict from before Since, until the key has a later event.
+	earlyMark *verdict.Verdict
+	// presumes says that a doubt may have settled so near the end that the cluster may still be waiting to hear everybody.
+	presumes bool
 	// No wait that ends before unweighed has anything more to learn from the window.
 	unweighed time.Duration
 }
@@ -85,8 +93,8 @@ type judge struct {
 // NewHistory returns one that reports verdicts, which are valid only during the call. Under Against, either may be nil.
 func NewHistory(ctx context.Context, b Backtest, report func(now, was *verdict.Verdict)) *History {
 	h := &History{Backtest: b, report: report, folder: newFolder(ctx), gaveUp: givingUp{}, judges: []*judge{{early: map[event.ID]bool{}}}}
-	if h.theirWaits = map[*rules.Type]time.Duration{}; b.Against != nil {
-		h.judges, h.differ = append(h.judges, &judge{isOld: true, early: map[event.ID]bool{}}), differences{}
+	if h.theirWaits, h.decided = map[*rules.Type]time.Duration{}, map[verdict.Instance]bool{}; b.Against != nil {
+		h.judges, h.differ = append(h.judges, &judge{isOld: true, early: map[event.ID]bool{}}), differences{byInstance: map[verdict.Instance]unmatched{}}
 	}
 	return h
 }
@@ -100,8 +108,9 @@ func (h *History) Monitor() *monitor.Monitor { return &h.judges[0].monitor }
 // Begin starts a key.
 func (h *History) Begin(entity, key string, c *Coverage) error {
 	h.begun, h.undecided, h.hindsight, h.exposure = false, false, h.hindsight[:0], exposure{Coverage: c, pending: h.Timeouts.Pending}
-	h.entity, h.key, h.theirs = entity, key, h.InForce.Entity(entity)
+	h.entity, h.key, h.theirs, h.reach = entity, key, h.InForce.Entity(entity), monitor.Forever
 	clear(h.gaveUp)
+	clear(h.decided)
 	return h.beginLife()
 }
 
@@ -113,6 +122,7 @@ func (h *History) beginLife() error {
 			continue
 		}
 		clear(j.early)
+		j.earlyMark, j.presumes = nil, false
 		if err := j.monitor.Load(j.rules, h.key, nil); err != nil {
 			return err
 		}
@@ -132,6 +142,14 @@ type Arrival struct {
 
 // Add takes the key's next arrival, and keeps what the event aliases.
 func (h *History) Add(e *event.Event, a Arrival) error {
+	if e.Type == DecidedType {
+		instance := verdict.Instance{Rule: string(e.Attrs)}
+		if len(e.After) > 0 {
+			instance.Trigger = e.After[0]
+		}
+		h.decided[instance] = true
+		return nil
+	}
 	now := clockOf(a.At)
 	h.window, h.arrivals, h.fired = append(h.window, *e), append(h.arrivals, now), append(h.fired, now-max(a.Held, timeoutLag))
 	if last := len(h.window) - 1; e.Source != "" {
@@ -147,12 +165,15 @@ func (h *History) Add(e *event.Event, a Arrival) error {
 
 // End runs the key's timeouts as far as the events are known, and reports whether some instance is still open then.
 func (h *History) End() (open bool, err error) {
+	if len(h.window) == 0 { // it has had only verdicts
+		return false, nil
+	}
 	if err = h.foldFirst(len(h.window)); err != nil {
 		return false, err
 	}
 	h.expire(h.exposure.through-timeoutLag, monitor.Forever)
 	open = h.undecided || h.isOpen()
-	if j := h.judges[0]; len(h.differ) > 0 && j.rules != nil { // it may have yet to match an old verdict
+	if j := h.judges[0]; len(h.differ.byInstance) > 0 && j.rules != nil { // it may have yet to match an old verdict
 		h.folder.inHand = &j.slot
 		j.monitor.Expire(monitor.Forever)
 		for _, v := range j.monitor.Verdicts() {
@@ -172,7 +193,7 @@ func (h *History) endLife() {
 // renew takes the key for new at a time.
 func (h *History) renew(now time.Duration) error {
 	h.endLife()
-	h.exposure = exposure{Coverage: h.exposure.Coverage, pending: h.exposure.pending, born: now, first: now, last: now}
+	h.exposure = exposure{Coverage: h.exposure.Coverage, pending: h.exposure.pending, born: now, first: now, last: now, clear: now}
 	h.gaveUp.forgetAll(now)
 	return h.beginLife()
 }
@@ -202,7 +223,7 @@ func (h *History) foldFirst(count int) error {
 		if err := h.take(&h.window[i], now); err != nil {
 			return err
 		}
-		if len(h.differ) > 0 && !h.isOpen() {
+		if len(h.differ.byInstance) > 0 && !h.isOpen() {
 			h.differ.flush(h.report, false)
 		}
 	}
@@ -244,11 +265,18 @@ func (h *History) take(e *event.Event, now time.Duration) error {
 	h.live(e, now)
 	crossed := h.exposure.admit(e, now)
 	e.Emitted = min(e.Emitted, now)
+	isRecent := e.Source != "" && now >= clockOf(h.Since)
+	if isRecent {
+		h.reach = min(h.reach, h.exposure.first-h.Timeouts.Pending)
+	}
 	for _, j := range h.judges {
 		if j.rules == nil {
 			continue
 		}
-		h.noteEarly(j, e, now)
+		if h.noteEarly(j, e, now); isRecent && j.earlyMark != nil {
+			h.pass(j, j.earlyMark, false)
+			j.earlyMark = nil
+		}
 		j.unweighed = min(j.unweighed, now+h.Timeouts.Pending)
 		m := &j.monitor
 		if m.SetTime(now); crossed {
@@ -299,7 +327,12 @@ func (h *History) expire(until, heard time.Duration) {
 				break
 			}
 			hearing := cluster.Heard{Through: heard - 1, Proofs: h.exposure.proofsAt(j.rules.Name, due)}
-			switch hindrance := h.hindsight.hindrance(due); {
+			hindrance, settled := h.hindsight.hindrance(due)
+			if !settled { // after a loss, the cluster would have settled nothing more on the key
+				hearing.Lost = h.exposure.losses
+				j.presumes = j.presumes || m.DoubtedAt() != 0 && due+h.Timeouts.Pending > h.exposure.through
+			}
+			switch {
 			case h.exposure.hasGap(h.exposure.born, due), hindrance == UnsettledType && h.settlesAsCluster(j.rules):
 				hearing.Lost = []cluster.Span{{To: monitor.Forever}}
 			case hindrance == UnheardType && h.settlesAsCluster(j.rules):
@@ -323,16 +356,34 @@ func (h *History) give(j *judge, now time.Duration) {
 	for i := range verdicts {
 		v := &verdicts[i]
 		h.life.busyUntil = max(h.life.busyUntil, now)
+		v.UnixMilli = epoch.Add(now).UnixMilli()
 		if now < clockOf(h.Since) || j.early[v.Trigger] {
+			if v.Rule == verdict.Monitor {
+				j.earlyMark = new(v.Clone())
+			}
 			continue
 		}
-		v.UnixMilli = epoch.Add(now).UnixMilli()
 		h.exposure.weigh(v, j.rules, now)
 		isToCome := now > h.exposure.through && v.Outcome == verdict.Inconclusive // what it lacks may yet arrive
-		if h.undecided = h.undecided || isToCome && v.Trigger.Seq > 0; h.Against != nil {
-			h.differ.add(unmatched{*v, j.isOld, isToCome}, h.report)
-		} else if !isToCome {
-			h.report(v, nil)
+		if h.undecided = h.undecided || isToCome && v.Trigger.Seq > 0; j.presumes && v.Outcome != verdict.Inconclusive && !h.decided[v.Instance] {
+			h.undecided, isToCome = true, true
 		}
+		h.pass(j, v, isToCome)
 	}
 }
+
+func (h *History) pass(j *judge, v *verdict.Verdict, isToCome bool) {
+	if h.Against != nil {
+		h.differ.add(unmatched{*v, j.isOld, isToCome}, h.report)
+	} else if !isToCome {
+		h.report(v, nil)
+	}
+}
+
+// Reach reports whether the last key has an event from Since on, and from when it may have had any.
+func (h *History) Reach() (from time.Time, isRecent bool) {
+	return epoch.Add(h.reach), h.reach != monitor.Forever
+}
+
+// SharedMarks counts the "*" verdicts that both sets of rules have given, on all keys.
+func (h *History) SharedMarks() int64 { return h.differ.sharedMarks }

@@ -47,6 +47,7 @@ func (r *reader) read(text []byte) (*Set, error) {
 	if len(set.entities)+len(r.errors)+len(r.lapses) == 0 {
 		r.report(place{1, 1}, "the file has no entity", `start with "entity: NAME" and a list of rules`)
 	}
+	set.inheritFields(r.among)
 	for _, e := range set.entities {
 		if len(r.errors) == 0 {
 			r.allowLinking(e)

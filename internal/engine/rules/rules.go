@@ -112,6 +112,7 @@ type Entity struct {
 	hidden []*Rule
 	// hiddenOwners has the sets whose Settings a later one has replaced.
 	hiddenOwners []string
+	inherits     bool // see Inherits
 	// withdrawn is by Rule.Index, or nil if no rule is.
 	withdrawn []bool
 	// copies is by Type.Index, and leaves the withdrawn rules out. It is nil if there are none.

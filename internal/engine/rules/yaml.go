@@ -36,6 +36,7 @@ type reader struct {
 	merged map[ast.Node][]field
 	set    string // the rule set being read, or empty for the default one
 	rule   string // the rule being read
+	among  *Set   // see ParseAmong
 	errors Errors
 	lapses Errors
 

@@ -269,6 +269,9 @@ func (a *archiver) askChanges() {
 	after := a.Resume.Rules
 	a.spawn(func() func() error {
 		log, err := a.cluster.RulesLog(a.ctx, after)
+		if err == nil {
+			a.config.checkEntity(&log.InForce)
+		}
 		return func() error {
 			if a.asksChanges = false; err != nil {
 				return a.failed("rules not read", err)
@@ -279,6 +282,16 @@ func (a *archiver) askChanges() {
 			return a.takeChanges(&log)
 		}
 	})
+}
+
+// checkEntity warns of one that is likely misspelt. It is no error, since its rules may be yet to come.
+func (c *Config) checkEntity(all *schema.RulesInForce) {
+	if c.Entity == "" {
+		return
+	}
+	if set, err := compile(all); err == nil && set.Entity(c.Entity) == nil {
+		c.Log.Warn("the cluster has no rules for --entity, so there is nothing to keep", "entity", c.Entity)
+	}
 }
 
 // takeChanges leaves the changes to the first part, so that an archive has each once.

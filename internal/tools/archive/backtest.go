@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -26,12 +25,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// GapEntity is that of the verdict which a gap gets.
-const GapEntity = "rove.archive"
-
-// beginning is how long after an archiver's first start it may still find that the cluster is older.
-const beginning = 10 * time.Second
-
 // Backtest judges an archive. It first sorts the events by key, and then judges one key after the other on each core.
 type Backtest struct {
 	check.Backtest
@@ -39,10 +32,12 @@ type Backtest struct {
 	// No two keys' verdicts come in any order.
 	Reporter func() func(now, was *verdict.Verdict)
 
-	// These may be read during the run.
-	Events, Unruled, OpenKeys atomic.Int64
-	bytes, bytesRead, judged  atomic.Int64
-	sorted                    atomic.Bool
+	// These may be read during the run. Recent counts the keys that have an event from Since on.
+	Events, Recent, Unruled, OpenKeys atomic.Int64
+	// SharedMarks counts the "*" verdicts that Against gives too.
+	SharedMarks              atomic.Int64
+	bytes, bytesRead, judged atomic.Int64
+	sorted                   atomic.Bool
 
 	// After the run, WholeSince is the time before which the archive is only partial, or zero. Gaps has the later ones.
 	WholeSince time.Time
@@ -52,6 +47,11 @@ type Backtest struct {
 	only      string // the name of the one key to judge, if set
 	sortLimit int64
 	coverage  []*check.Coverage // by part
+
+	mu            sync.Mutex
+	lostProcesses []verdict.Verdict
+	// reach is the earliest time at which a key that is judged may have had an event, or else Since.
+	reach time.Time
 }
 
 // Progress says what the run is doing, and how much of that it has done.
@@ -78,11 +78,15 @@ func (b *Backtest) Run(ctx context.Context, a *Archive) error {
 }
 
 func (b *Backtest) run(ctx context.Context, a *Archive, newJudge func(context.Context) *keyJudge) error {
-	b.archive, b.InForce, b.Timeouts = a, a.InForce, a.timeouts
+	b.archive, b.InForce, b.Timeouts, b.reach = a, a.InForce, a.timeouts, b.Since
 	var jobs []job
 	for i, p := range a.parts {
 		for _, h := range p.hours {
-			for _, s := range []stream{events, repeats, verdicts}[:2+min(h.Marks, 1)] {
+			needed := []stream{events, repeats}
+			if h.Marks > 0 || b.isNearEnd(p, h.Through) {
+				needed = append(needed, verdicts)
+			}
+			for _, s := range needed {
 				for _, piece := range h.sections(s) {
 					jobs = append(jobs, job{piece, i, h, s})
 					b.bytes.Add(piece.to - piece.from)
@@ -93,14 +97,13 @@ func (b *Backtest) run(ctx context.Context, a *Archive, newJudge func(context.Co
 	file := newSpill()
 	defer file.close()
 	stacks := make([]stack, firstPiles)
-	var mu sync.Mutex
 	err := share(ctx, len(jobs), func(ctx context.Context, next func() (int, bool)) error {
 		r := &jobReader{Backtest: b, dealer: newDealer(file, firstPiles, 0, 0, math.MaxUint64), parser: newLineParser()}
-		mu.Lock()
+		b.mu.Lock()
 		for i := range stacks {
 			stacks[i] = append(stacks[i], &r.dealer.piles[i])
 		}
-		mu.Unlock()
+		b.mu.Unlock()
 		for i, ok := next(); ok; i, ok = next() {
 			if err := r.read(ctx, jobs[i], i); err != nil {
 				return err
@@ -115,9 +118,10 @@ func (b *Backtest) run(ctx context.Context, a *Archive, newJudge func(context.Co
 	b.sorted.Store(true)
 	stacks = slices.DeleteFunc(stacks, func(s stack) bool { return s.total().bytes == 0 })
 	slices.SortFunc(stacks, func(s, t stack) int { return cmp.Compare(t.total().bytes, s.total().bytes) }) // a busy key must not come last
+	defer b.reportLosses(b.Reporter())
 	return share(ctx, len(stacks), func(ctx context.Context, next func() (int, bool)) error {
 		j := newJudge(ctx)
-		defer j.history.Close()
+		defer j.close()
 		for i, ok := next(); ok; i, ok = next() {
 			if err := cmp.Or(stacks[i].sorted(cmp.Or(b.sortLimit, sortedBytes), j.take), j.endKey()); err != nil {
 				return err
@@ -142,52 +146,12 @@ func share(ctx context.Context, tasks int, work func(ctx context.Context, next f
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// weighGaps is due once the files have been read, since those that have lost lines are gaps too.
-func (b *Backtest) weighGaps(jobs []job) {
-	b.Gaps = slices.Clone(b.archive.absent)
-	for i, p := range b.archive.parts {
-		gaps, coverage := slices.Clone(p.gaps), check.NewCoverage(p.earliest(p.last().Through))
-		for _, j := range jobs {
-			if x := j.hour.Files[j.stream]; j.part == i && j.from == 0 && x != nil && j.lines.Load() < x.Lines {
-				from := later(cmp.Or(j.hour.Earliest, j.hour.Start), time.Unix(0, 0))
-				gaps = append(gaps, Gap{events, from, later(j.hour.Latest, j.hour.Through), filepath.Base(j.hour.path(j.stream)) + " is cut short, or not there"})
-			}
-		}
-		for _, g := range gaps {
-			if g.Dropped == events {
-				coverage.AddGap(p.earliest(g.From), p.latest(g.To))
-			}
-			switch {
-			case g.From.IsZero() && g.Dropped == events && g.To.Before(p.hours[0].Start.Add(beginning)) && (b.Since.IsZero() || g.To.Before(b.Since)):
-				b.WholeSince = later(b.WholeSince, g.To)
-			case !g.To.Before(b.Since):
-				b.Gaps = append(b.Gaps, g)
-			}
-		}
-		b.archive.addBreaks(p, coverage)
-		p.addRetentions(coverage)
-		b.coverage = append(b.coverage, coverage)
-	}
-	slices.SortFunc(b.Gaps, func(g, h Gap) int { return cmp.Or(g.From.Compare(h.From), strings.Compare(g.String(), h.String())) })
-	b.Gaps = slices.Compact(b.Gaps)
-	report := b.Reporter()
-	for _, g := range b.Gaps {
-		if g.Dropped == events {
-			report(&verdict.Verdict{
-				Entity: GapEntity, Key: g.From.UTC().Format(time.RFC3339Nano) + "/" + g.To.UTC().Format(time.RFC3339Nano), Instance: verdict.Instance{Rule: verdict.Monitor},
-				Outcome: verdict.Inconclusive, Reason: verdict.Dropped, Message: g.String(), UnixMilli: g.To.UnixMilli(),
-			}, nil)
-		}
-	}
-}
-
 // jobReader makes records of lines.
 type jobReader struct {
 	*Backtest
 	dealer       *dealer
 	parser       *lineParser
 	record, name []byte
-	report       func(now, was *verdict.Verdict)
 	// failure is one that is no fault of a line.
 	failure error
 }
@@ -206,7 +170,7 @@ func (r *jobReader) read(ctx context.Context, j job, number int) error {
 		if j.stream != verdicts {
 			err = r.parser.parse(line, &a)
 		} else {
-			err = r.parseMark(line, &a)
+			err = r.parseMark(line, &a, r.archive.parts[j.part])
 		}
 		if err != nil || a.Key == "" {
 			return cmp.Or(r.failure, err)
@@ -216,7 +180,7 @@ func (r *jobReader) read(ctx context.Context, j job, number int) error {
 		case now == nil && old == nil:
 			unruled += min(int64(a.Seq), 1)
 		case r.only == "" || r.only == string(r.name):
-			if r.only == "" && !readsAttrs(now, a.Type) && !readsAttrs(old, a.Type) {
+			if r.only == "" && a.Source != "" && !readsAttrs(now, a.Type) && !readsAttrs(old, a.Type) {
 				a.Attrs = nil
 			}
 			taken += min(int64(a.Seq), 1) // a mark is no event
@@ -232,7 +196,7 @@ func readsAttrs(entity *rules.Entity, eventType string) bool {
 }
 
 // parseMark makes an event of a verdict that tells what the cluster knew. For any other, it leaves no key.
-func (r *jobReader) parseMark(line []byte, a *arrival) error {
+func (r *jobReader) parseMark(line []byte, a *arrival, p *part) error {
 	var in verdict.JSON
 	var v verdict.Verdict
 	if err := cmp.Or(json.Unmarshal(line, &in), in.Into(&v)); err != nil {
@@ -240,15 +204,15 @@ func (r *jobReader) parseMark(line []byte, a *arrival) error {
 	}
 	switch *a = (arrival{at: time.UnixMilli(v.UnixMilli)}); {
 	case !isMark(&v):
+		if v.Outcome != verdict.Inconclusive && r.isNearEnd(p, a.at) {
+			a.Entity, a.Key, a.Type, a.Age, a.Attrs = v.Entity, v.Key, check.DecidedType, r.verdictLag(), []byte(v.Rule)
+		}
 	case v.Entity == event.ProcessEntity:
-		if r.report == nil {
-			r.report = r.Reporter()
-		}
-		if r.Against == nil && r.only == "" && !a.at.Before(r.Since) {
-			r.report(&v, nil)
-		}
+		r.mu.Lock()
+		r.lostProcesses = append(r.lostProcesses, v.Clone())
+		r.mu.Unlock()
 	case v.Settled || v.Reason == verdict.Unsure:
-		if a.Entity, a.Key, a.Type, a.Age = v.Entity, v.Key, check.UnsettledType, 2*r.Timeouts.Pending; v.Settled {
+		if a.Entity, a.Key, a.Type, a.Age = v.Entity, v.Key, check.UnsettledType, r.verdictLag(); v.Settled {
 			a.Type = check.SettledType
 		} else if strings.Contains(v.Message, monitor.NotAllHeard) {
 			a.Type = check.UnheardType
@@ -298,13 +262,16 @@ type keyJudge struct {
 	part    *part  // of that key
 	ids     []event.ID
 	taken   int64
+	// These are for the Backtest's fields of such names.
+	recent int64
+	reach  time.Time
 	// visit, if set, gets each arrival too.
 	visit func(*arrival)
 }
 
 // newJudge returns one whose verdicts have the wall clock's times.
 func (b *Backtest) newJudge(ctx context.Context, report func(now, was *verdict.Verdict)) *keyJudge {
-	j := &keyJudge{Backtest: b}
+	j := &keyJudge{Backtest: b, reach: b.Since}
 	j.history = check.NewHistory(ctx, b.Backtest, func(now, was *verdict.Verdict) {
 		for _, v := range [...]*verdict.Verdict{now, was} {
 			if v != nil {
@@ -358,5 +325,19 @@ func (j *keyJudge) endKey() error {
 	if j.name = ""; open {
 		j.OpenKeys.Add(1)
 	}
+	if from, isRecent := j.history.Reach(); isRecent {
+		if j.recent++; !j.Since.IsZero() {
+			j.reach = earlier(j.reach, j.part.wall(from))
+		}
+	}
 	return err
+}
+
+func (j *keyJudge) close() {
+	j.history.Close()
+	j.Recent.Add(j.recent)
+	j.SharedMarks.Add(j.history.SharedMarks())
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.Backtest.reach = earlier(j.Backtest.reach, j.reach)
 }

@@ -45,7 +45,7 @@ func (r *recording) add(at time.Time, all ...event.Event) {
 }
 
 func (r *recording) commitAt(at time.Time) {
-	r.Through = at
+	r.Through, r.Resume.VerdictsAt = at, at
 	must(r.T, r.write(inForce, lineOf(schema.RulesInForce{Sets: map[string]string{"default": orderRules}})))
 	must(r.T, r.commit(at))
 }
@@ -129,7 +129,7 @@ func TestFilesAreReadAsPeopleLeaveThem(t *testing.T) {
 		"packed again":    {files{packed: repacked.Bytes()}, whole},
 		"with a tail":     {files{packed: append(read(packed), "\x00torn"...)}, whole},
 		"among others":    {files{"._" + packed: {0}, "notes.json": {'{'}}, whole},
-		"moved":           {files{packed: nil, second + ".json": nil, rules: nil, "old/" + packed: read(packed), "old/" + second + ".json": read(second + ".json")}, whole},
+		"moved":           {files{packed: nil, second + ".json": nil, rules: nil, "old/" + rules: read(rules), "old/" + packed: read(packed), "old/" + second + ".json": read(second + ".json")}, whole},
 		"copied":          {files{"old/" + packed: read(packed), "old/" + second + ".json": read(second + ".json")}, whole},
 		"without events":  {files{packed: nil}, holed},
 		"emptied":         {files{packed: {}}, holed},

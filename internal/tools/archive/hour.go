@@ -35,6 +35,8 @@ const (
 	inForce  stream = "in-force" // the rules at the hour's start, and after each change
 )
 
+var streams = []stream{events, repeats, verdicts, changes, inForce}
+
 // hour is the summary of one hour's files. Whatever it does not count is not part of the archive.
 type hour struct {
 	Format int          `json:"format"`

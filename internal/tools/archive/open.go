@@ -26,9 +26,11 @@ type Archive struct {
 	// InForce has the cluster's last rules, or is nil. Connectors has all that the cluster has known of.
 	InForce    *rules.Set
 	Connectors []rulebook.Connector
+	// RulesLost names the file that had the last rules, if it is cut short or not there. InForce then has earlier ones.
+	RulesLost string
 
 	parts    []*part
-	absent   []Gap // for the parts that it lacks
+	absent   []Gap // for the parts and the rules that it lacks
 	timeouts cluster.Timeouts
 }
 
@@ -65,6 +67,9 @@ func Open(dir string) (*Archive, error) {
 	}
 	for _, p := range a.parts {
 		p.timeline = newTimeline(p.hours)
+		if last := p.last(); !last.Resume.VerdictsAt.IsZero() && last.Through.Sub(last.Resume.VerdictsAt) > patience {
+			p.gaps = append(p.gaps, Gap{verdicts, last.Resume.VerdictsAt, last.Through, "the archiver has not read them yet"})
+		}
 	}
 	if len(a.parts) < first.Part.Of {
 		cause := fmt.Sprintf("the directory has only %d of the %d parts", len(a.parts), first.Part.Of)
@@ -77,7 +82,7 @@ func Open(dir string) (*Archive, error) {
 
 // findHours returns at least one, by their starts. Of two copies of an hour, it takes the later.
 func findHours(dir string) (hours []*hour, err error) {
-	byName, streams := map[string]*hour{}, map[string]string{}
+	byName, byStem := map[string]*hour{}, map[string]string{}
 	err = filepath.WalkDir(dir+string(filepath.Separator), func(path string, file fs.DirEntry, err error) error {
 		if err != nil && file != nil && file.Name() == "lost+found" {
 			return fs.SkipDir
@@ -90,21 +95,21 @@ func findHours(dir string) (hours []*hour, err error) {
 		}
 		stem := filepath.Join(filepath.Dir(path), match[1])
 		if match[3] != "json" {
-			streams[stem] = path
+			byStem[stem] = path
 			return nil
 		}
 		h, err := readHour(stem)
 		if err != nil {
 			return err
 		}
-		h.Resume = resume{}
+		h.Resume = resume{VerdictsAt: h.Resume.VerdictsAt}
 		name := fmt.Sprint(match[1], h.ID)
 		if twin := byName[name]; twin == nil || twin.Through.Before(h.Through) {
 			byName[name] = h
 		}
 		return nil
 	})
-	for stem, path := range streams {
+	for stem, path := range byStem {
 		if _, missing := os.Stat(stem + ".json"); missing != nil && err == nil {
 			err = fmt.Errorf("%s has no summary %s.json beside it, which says what it lacks: put that back, or %s", path, filepath.Base(stem), moveAside)
 		}
@@ -134,7 +139,8 @@ func (a *Archive) readRules(hours []*hour) error {
 	var newest schema.RulesInForce
 	connectors := map[string]rulebook.Connector{}
 	for _, h := range hours {
-		err := h.whole(inForce).read(nil, func(line []byte) error {
+		file := h.whole(inForce)
+		err := file.read(nil, func(line []byte) error {
 			var next schema.RulesInForce
 			if err := json.Unmarshal(line, &next); err != nil {
 				return err
@@ -142,27 +148,34 @@ func (a *Archive) readRules(hours []*hour) error {
 			for _, c := range next.Connectors {
 				connectors[c.Name] = c
 			}
-			newest = next
+			newest, a.RulesLost = next, ""
 			return nil
 		})
 		if err != nil {
 			return err
 		}
+		if gap, short := h.shortfall(inForce, file); short {
+			a.absent, a.RulesLost = append(a.absent, gap), h.path(inForce)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(connectors)) {
 		a.Connectors = append(a.Connectors, connectors[name])
 	}
-	var book rulebook.Book
-	for _, name := range slices.Sorted(maps.Keys(newest.Sets)) {
-		book = append(book, rulebook.Set{Name: name, Text: []byte(newest.Sets[name])})
-	}
-	if len(book) == 0 {
+	if len(newest.Sets) == 0 {
 		return nil
 	}
-	set, err := new(rules.Loader).Load(book.Encode())
+	set, err := compile(&newest)
 	if err != nil {
 		return errors.Join(errors.New("the rules in the archive can't be read"), err)
 	}
 	a.InForce = set.WithConnectors(a.Connectors).Withdraw(func(entity, rule string) bool { return slices.Contains(newest.Withdrawn[entity], rule) })
 	return nil
+}
+
+func compile(all *schema.RulesInForce) (*rules.Set, error) {
+	var book rulebook.Book
+	for _, name := range slices.Sorted(maps.Keys(all.Sets)) {
+		book = append(book, rulebook.Set{Name: name, Text: []byte(all.Sets[name])})
+	}
+	return new(rules.Loader).Load(book.Encode())
 }

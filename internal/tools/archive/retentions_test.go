@@ -16,7 +16,7 @@ func (r *recording) give(at time.Time, v verdict.Verdict) {
 	var run verdictRun
 	v.UnixMilli = at.UnixMilli()
 	run.add(&v, verdict.AppendJSON(nil, &v))
-	must(r.T, r.takeVerdicts(run, "", at))
+	must(r.T, r.takeVerdicts(run, "", later(at, r.Resume.VerdictsAt)))
 }
 
 // An unpaid order ends, and its events come once more. It is kept for a minute, and remembered for two more.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
@@ -29,7 +30,7 @@ func (r *verdictRun) add(v *verdict.Verdict, line []byte) {
 // followVerdicts hands each run to the archiver, from a cursor on, until the archiver ends.
 func (a *archiver) followVerdicts(query apiclient.Query) {
 	query.Outcomes, query.Follow = verdict.AllOutcomes, true
-	query.Filter = request.Filter{Entity: a.config.Entity, Shadow: true}
+	query.Filter = request.Filter{Shadow: true}
 	query.Stored = func() string { return *a.storedCursor.Load() }
 	for a.ctx.Err() == nil {
 		var run verdictRun
@@ -63,7 +64,9 @@ func (a *archiver) readVerdicts(query apiclient.Query, run *verdictRun) error {
 		if err != nil {
 			return err
 		}
-		run.add(v, stream.Line())
+		if entity := a.config.Entity; entity == "" || v.Entity == entity || v.Entity == event.ProcessEntity { // which may have had any entity's events
+			run.add(v, stream.Line())
+		}
 	}
 }
 

@@ -52,8 +52,13 @@ func openWriter(dir string, known *hour, now time.Time) (w *writer, err error) {
 	if w.hour, err = lastHour(dir, part); err != nil {
 		return nil, err
 	}
+	last := cmp.Or(w.hour, known)
+	if moved := lastBelow(dir, last, later(last.Start, known.Start)); moved != nil && moved.Entity == entity {
+		known = moved
+	}
 	switch {
 	case w.hour == nil, w.Start.Before(known.Start):
+		known.removeStrays(dir)
 		w.hour = new(*known)
 		w.Format, w.ID, w.Part.Of = format, cmp.Or(w.ID, rand.Uint64()), part.Count()
 		w.nextHour(now)
@@ -102,7 +107,7 @@ func lastHour(dir string, part cluster.Part) (*hour, error) {
 // cutBack removes what the last commit does not count, and reports whether all that it counts is there.
 func (w *writer) cutBack() (whole bool, err error) {
 	whole = true
-	for _, s := range []stream{events, repeats, verdicts, changes, inForce} {
+	for _, s := range streams {
 		_, err := os.Stat(w.path(s))
 		switch x := w.Files[s]; {
 		case errors.Is(err, fs.ErrNotExist):
@@ -125,7 +130,7 @@ func (w *writer) cutBack() (whole bool, err error) {
 func (w *writer) nextHour(now time.Time) {
 	w.closeFiles()
 	w.Previous, w.Start = w.Start, later(now.UTC().Truncate(time.Second), w.Start.Add(time.Second))
-	w.stem = filepath.Join(w.dir, w.Start.Format(stemLayout)+"."+partName(w.Part))
+	w.stem = filepath.Join(w.dir, w.name())
 	w.Earliest, w.Latest, w.Gaps, w.Breaks, w.Clock, w.Files, w.Marks = time.Time{}, time.Time{}, []Gap{}, nil, nil, map[stream]*extent{}, 0
 	w.Retentions = w.Resume.Retentions
 }
@@ -134,7 +139,11 @@ func (w *writer) nextHour(now time.Time) {
 func (w *writer) write(s stream, line []byte) error {
 	a := w.open[s]
 	if a == nil {
-		file, err := os.OpenFile(w.path(s), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+		flag := os.O_RDWR | os.O_APPEND
+		if w.Files[s] == nil { // any other has been moved away
+			flag |= os.O_CREATE
+		}
+		file, err := os.OpenFile(w.path(s), flag, 0o600)
 		if err != nil {
 			return diskError{err}
 		}
@@ -221,6 +230,7 @@ func (w *writer) save() error {
 // close returns the last summary that was saved, if any.
 func (w *writer) close() (last *hour) {
 	w.closeFiles()
+	w.removeStrays(w.dir)
 	_ = json.Unmarshal(w.saved, &last) // which it has encoded
 	return last
 }
