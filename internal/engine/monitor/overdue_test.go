@@ -128,7 +128,9 @@ func TestAFrontierOfManySourcesFollowsTheStart(t *testing.T) {
 		m.Fold(new(newEvent(fmt.Sprint("s", i), 1, "other", "")), 0, timeout)
 	}
 	m.Fold(new(newEvent("opener", 1, "opened", "")), 0, timeout)
+	m.RunIn(InCluster)
 	m.Fold(new(newEvent("repair", 1, "a", "", m.Frontier()...)), 0, timeout)
+	m.Expire(Forever)
 	if got := m.Verdicts(); len(got) != 1 || got[0].Outcome != verdict.Satisfied {
 		t.Errorf("the repair gets %q", outcomes(got))
 	}
@@ -168,6 +170,7 @@ func TestAnEventAfterTheFrontierHasTheWholePast(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		m.RunIn(InCluster) // where the doubt of a shortened frontier settles
 		m.Fold(&repair, 0, timeout)
 		m.Expire(Forever)
 		ofRepair := func(list []verdict.Verdict) []verdict.Verdict {

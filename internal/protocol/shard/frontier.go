@@ -20,7 +20,7 @@ func (h *home) sendFrontier(a asker, key string) {
 		answer.Refusal = request.ExpiredKey
 	case !h.load(key, &rec):
 		return
-	case m.Summary().Waiting || m.Summary().Settling:
+	case m.Awaits() || m.Summary().Settling:
 		answer.Refusal = request.PendingKey
 	case !h.guard(key, func() { answer.Events = m.Frontier() }) || m.Lacks() || len(answer.Events) == 0:
 		answer.Events = []event.ID{event.Lost}

@@ -27,7 +27,7 @@ type Clock struct {
 	Watermark time.Duration
 	// HeldSince, if set, gives an earlier one for some monitors, whose events wait.
 	HeldSince func(key string) time.Duration
-	// Recall, if set, dates an event that states no age by the tries that the node has refused.
+	// Recall, if set, dates an event by the tries that the node has refused.
 	Recall func(e *event.Event, emitted time.Duration) time.Duration
 	// SureUntil is when it is too old to show that cluster time runs. A node that is paused or alone may run on in an outage.
 	SureUntil time.Time
@@ -101,7 +101,7 @@ func (s *stamper) of(e *event.Event) *schema.Stamp {
 			s.hold(min(c.Watermark, c.HeldSince(codec.View(s.key))))
 		}
 		emitted := c.Emitted(s.arrived, e.Age)
-		if e.Age == 0 && c.Recall != nil {
+		if c.Recall != nil {
 			emitted = c.Recall(e, emitted)
 		}
 		s.stamp.Cut = (emitted - (s.now - e.Age)).Milliseconds()
