@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/protocol/expiry"
@@ -25,7 +26,15 @@ type asideSweep struct {
 	at           time.Duration // when the next step is due, or 0 while there are none
 	shard, place int           // in Set.asides, and among that shard's
 	cursor       string
+	reading      asideReading
 	sizes        map[int]uint64 // by shard, before anything expired
+}
+
+// asideReading is how far one monitor's batches have been searched for an open verdict.
+type asideReading struct {
+	key     string
+	touched time.Duration // tells it from the same key in another copy
+	next    uint64
 }
 
 // expireAsides takes the sweep a step further.
@@ -68,26 +77,31 @@ func (s *Set) expireSome(a *replica.Aside, cursor *string) (more bool) {
 			last = max(rec.Deadline, last+s.env.View.LongestWait())
 		}
 		if s.env.Now-last > expiry.Retention(s.env.View, key, &rec) {
-			kept, read := s.keepsOpen(a, key, &rec)
-			if !kept && !a.Erase(key, &budget) {
+			kept, known := s.keepsOpen(a, key, &rec, &budget)
+			if !known || !kept && !a.Erase(key, &budget) {
 				return true
 			}
-			budget -= read
 		}
-		*cursor = key + "\x00"
+		*cursor, s.asideSweep.reading = key+"\x00", asideReading{}
 	}
 	return more
 }
 
-// keepsOpen reports whether a monitor that is past its retention may have a verdict that outlasts that. It takes one whose
-// verdicts are too many to read for such a monitor, which is then kept as long as an idle key. It counts the batches that it reads.
-func (s *Set) keepsOpen(a *replica.Aside, key string, rec *replica.Record) (kept bool, read int) {
+// keepsOpen reports whether a monitor that is past its retention has a verdict that outlasts that. If the budget ends first, the next call reads on.
+func (s *Set) keepsOpen(a *replica.Aside, key string, rec *replica.Record, budget *int) (kept, known bool) {
 	if s.env.Now-rec.Touched > s.env.View.TimeoutsOfKey(key).RetainIdle {
-		return false, 0
+		return false, true
 	}
-	for index := rec.LastVerdict; index != 0 && !kept; read++ {
-		b := a.Batch(index)
-		index, kept = b.Previous, read == asideStepsPerTick || expiry.Outlasts(s.env, &b, nil)
+	r := &s.asideSweep.reading
+	if r.key != key || r.touched != rec.Touched {
+		*r = asideReading{strings.Clone(key), rec.Touched, rec.LastVerdict}
 	}
-	return kept, read
+	for ; r.next != 0 && *budget > 0; *budget-- {
+		b := a.Batch(r.next)
+		if expiry.Outlasts(s.env, &b, nil) {
+			return true, true
+		}
+		r.next = b.Previous
+	}
+	return false, r.next == 0 && *budget > 0
 }

@@ -6,6 +6,7 @@ import "strings"
 // Reporter is the part of testing.TB that Bug uses.
 type Reporter interface {
 	Helper()
+	Failed() bool
 	Logf(format string, args ...any)
 	Errorf(format string, args ...any)
 }
@@ -29,7 +30,7 @@ func Bug(t Reporter, broken error, symptom string) {
 func InSomeDraw(t Reporter, most uint64, symptom string, run func(draw uint64) error) {
 	t.Helper()
 	var broken error
-	for draw := uint64(0); draw < most && broken == nil; draw++ {
+	for draw := uint64(0); draw < most && broken == nil && !t.Failed(); draw++ {
 		broken = run(draw)
 	}
 	Bug(t, broken, symptom)
@@ -40,7 +41,7 @@ func InFewDraws(t Reporter, most uint64, symptom string, run func(draw uint64) e
 	t.Helper()
 	var broken error
 	held := false
-	for draw := uint64(0); draw < most && (broken == nil || !held); draw++ {
+	for draw := uint64(0); draw < most && (broken == nil || !held) && !t.Failed(); draw++ {
 		if err := run(draw); err == nil {
 			held = true
 		} else if broken = err; !strings.Contains(err.Error(), symptom) {

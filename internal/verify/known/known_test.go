@@ -10,6 +10,7 @@ import (
 type recorder struct{ failed bool }
 
 func (*recorder) Helper()                 {}
+func (r *recorder) Failed() bool          { return r.failed }
 func (*recorder) Logf(string, ...any)     {}
 func (r *recorder) Errorf(string, ...any) { r.failed = true }
 

@@ -126,6 +126,9 @@ func TestASmallGroupOfSendersIsSparedAnothersPeak(t *testing.T) {
 		if large.waited(50, began, ended) < 2*time.Second {
 			t.Fatal("the peak was no overload")
 		}
+		if small.waited(99, began, ended) > time.Second {
+			t.Fatal("the small company has waited longer than the known bug makes it")
+		}
 		if small.waited(99, began, ended) > 500*ms {
 			return errors.New("the small company has waited with the large one")
 		}
