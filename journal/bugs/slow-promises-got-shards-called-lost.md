@@ -10,4 +10,4 @@
 
 **Cost.** A shard whose members are all up but can't reach each other waits for the network, and `rove recover` leaves it alone.
 
-**Test.** `TestAShardWhoseAcceptorsAreOnlySlowIsNotLost`.
+**Tests.** `TestAShardWhoseAcceptorsAreOnlySlowIsNotLost` and `TestAShardIsNoLongerLostOnceItsAcceptorsAreUpThoughSlow`.
