@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -204,7 +205,7 @@ func TestAPortsDirectoryServesOnlyIfItsOwnerListensThere(t *testing.T) {
 	inEachPump(t, func(t *testing.T, command []string) {
 		const listening, stranger = 61001, 61002
 		for _, owner := range []int{listening, stranger} {
-			address, listener := countingProxy(t, streamtest.Start(t, 1), new(atomic.Int64))
+			address, listener := tappedProxy(t, streamtest.Start(t, 1), io.Discard)
 			dir := portDirectory(t, address)
 			need(t, os.Mkdir(dir, 0o777))
 			socket, err := listener.SyscallConn()
@@ -246,8 +247,8 @@ func TestALockedRingIsNotAdopted(t *testing.T) {
 	})
 }
 
-// countingProxy adds the bytes that go to a node to sent.
-func countingProxy(t *testing.T, node *streamtest.Node, sent *atomic.Int64) (address string, _ *net.TCPListener) {
+// tappedProxy first writes all that goes to a node to tap.
+func tappedProxy(t *testing.T, node *streamtest.Node, tap io.Writer) (address string, _ *net.TCPListener) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	need(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -259,7 +260,7 @@ func countingProxy(t *testing.T, node *streamtest.Node, sent *atomic.Int64) (add
 		}
 		go func() {
 			defer far.Close()
-			_, _ = io.Copy(far, io.TeeReader(near, counter{sent}))
+			_, _ = io.CopyBuffer(struct{ io.Writer }{far}, io.TeeReader(near, tap), make([]byte, 2048))
 		}()
 		_, _ = io.Copy(near, far)
 	}
@@ -278,11 +279,54 @@ func (c counter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// slowLink carries so many bytes a second for all its connections.
+type slowLink struct {
+	sync.Mutex
+	rate int
+}
+
+func (l *slowLink) Write(p []byte) (int, error) {
+	l.Lock()
+	defer l.Unlock()
+	time.Sleep(time.Duration(len(p)) * time.Second / time.Duration(l.rate))
+	return len(p), nil
+}
+
+func TestABacklogPassesASlowLink(t *testing.T) {
+	inEachPump(t, func(t *testing.T, command []string) {
+		node := streamtest.Start(t, 1)
+		address, _ := tappedProxy(t, node, &slowLink{rate: 20_000})
+		node.SetDown(true)
+		a := startAgent(t, command, "ROVE_URL="+address)
+		emitBulk(t, a, 2)
+		node.SetDown(false)
+		await(t, "the events", func() bool { return distinctEvents(node) == 2 })
+	})
+}
+
+func TestManyDeadRingsDoNotJamASlowLink(t *testing.T) {
+	inEachPump(t, func(t *testing.T, command []string) {
+		node, spool := streamtest.Start(t, 1), streamtest.Spool(t)
+		address, _ := tappedProxy(t, node, &slowLink{rate: 40_000})
+		env := []string{"ROVE_URL=" + address, "ROVE_SPOOL=" + spool}
+		leaveRing(t, node, command, env...)
+		stem := strings.TrimSuffix(ringsIn(spool)[0], ring.RingSuffix)
+		data, err := os.ReadFile(stem + ring.RingSuffix)
+		need(t, err)
+		for i := range 15 {
+			need(t, os.WriteFile(fmt.Sprint(stem, i, ring.RingSuffix), data, 0o600))
+			need(t, os.Link(stem+ring.SocketSuffix, fmt.Sprint(stem, i, ring.SocketSuffix)))
+		}
+		emitOn(t, startAgent(t, command, env...), "next")
+		await(t, "the event of one", func() bool { return hasKey(node, "left") })
+	})
+}
+
 func TestAnAdoptionSendsNoBlockThatIsFree(t *testing.T) {
 	inEachPump(t, func(t *testing.T, command []string) {
 		var sent atomic.Int64
 		node := streamtest.Start(t, 1)
-		address, _ := countingProxy(t, node, &sent)
+		address, _ := tappedProxy(t, node, counter{&sent})
 		env := []string{"ROVE_URL=" + address, "ROVE_SPOOL=" + streamtest.Spool(t)}
 		node.SetDown(true)
 		a := startAgent(t, command, env...)

@@ -31,6 +31,8 @@ export class Adopter implements Keeper {
   /** By their stems. */
   readonly #waiting = new Map<string, Orphan>();
   #searches = 0;
+  /** It falls to one at a failure, since many lines on a slow link are all too slow. */
+  #most = MAX_ADOPTIONS;
   #restMs = MIN_REST_MS;
   #rest: NodeJS.Timeout | undefined;
   #stopped = false;
@@ -82,7 +84,7 @@ export class Adopter implements Keeper {
 
   #dial(): void {
     for (const [stem, orphan] of this.#waiting) {
-      if (this.#lines.size >= MAX_ADOPTIONS || this.#stopped) return;
+      if (this.#lines.size >= this.#most || this.#stopped) return;
       this.#waiting.delete(stem);
       const [line, node] = [new Line(this), this.settings.nodes[this.where().index]!];
       const silence = setTimeout(() => line.fail("it did not answer in time"), PATIENCE_MS).unref();
@@ -123,7 +125,7 @@ export class Adopter implements Keeper {
       else if (kind === Kind.roll) line.write(Kind.tail, payload, uints(0, now()));
       else if (kind === Kind.delivered) {
         orphan.remove();
-        this.#restMs = MIN_REST_MS;
+        [this.#restMs, this.#most] = [MIN_REST_MS, Math.min(this.#most + 1, MAX_ADOPTIONS)];
         return this.#end(line);
       }
     }
@@ -132,7 +134,9 @@ export class Adopter implements Keeper {
 
   /** Tries again later, unless another has delivered the ring. */
   failed(line: Line): void {
-    if (!this.#rest && existsSync(`${this.#lines.get(line)!.orphan.stem}.ring`)) {
+    const stays = existsSync(`${this.#lines.get(line)!.orphan.stem}.ring`);
+    if (stays) this.#most = 1;
+    if (stays && !this.#rest) {
       this.#rest = setTimeout(() => [(this.#rest = undefined), this.search()], this.#restMs).unref();
       this.#restMs = Math.min(2 * this.#restMs, MAX_REST_MS);
     }

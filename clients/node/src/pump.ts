@@ -18,7 +18,9 @@ const [TICK_MS, PROBE_TICKS] = [250, 4];
 const [GRACE_MS, HOPE_MS] = [100, 3500];
 /** How long a process whose events are delivered waits for its end and its neighbours' rings, and any for its thread. */
 export const [FAREWELL_MS, START_MS] = [2000, 10_000];
-const [FIRST_BYTES, FRAME_BYTES, MAX_UNWRITTEN] = [256 << 10, 1 << 20, 16 << 20];
+/** A poll follows each full frame, so a slow link that carries a backlog is never silent. */
+const FRAME_BYTES = 16 << 10;
+const [FIRST_BYTES, MAX_UNWRITTEN] = [256 << 10, 16 << 20];
 const PROBLEMS = [undefined, "dropped", "refused"] as const;
 
 /** Keeps a ring's lines. While no drainer reads the ring's file, it copies the bytes to a node. With nothing to do it sets no timer. */
@@ -289,6 +291,7 @@ export class Pump implements Keeper {
     for (let start = Math.max(line.sent, ring.progress.free); start < end; start = line.sent) {
       line.sent = Math.min(end, start + FRAME_BYTES);
       line.write(Kind.bytes, uints(now(), start), ring.read(start, line.sent));
+      if (line.sent === start + FRAME_BYTES) this.#poll(line);
     }
     if (this.#want > Math.max(line.want, ring.progress.settled)) this.#poll(line);
   }

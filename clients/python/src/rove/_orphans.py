@@ -79,6 +79,8 @@ class Orphans:
         self.search_at = math.inf
         self.waiting: list[str] = []
         self._rest = _MIN_REST
+        self._most = _MAX_ADOPTIONS
+        """It falls to one at a failure, since many lines on a slow link are all too slow."""
         self._forked_at = -math.inf
 
     def follow_fork(self) -> None:
@@ -95,15 +97,18 @@ class Orphans:
             self.waiting += dead_rings(prefixes, {*taken, *self.waiting})
             if prefixes and (since := monotonic() - self._forked_at) < _FORK_SECONDS:
                 self.search_within(max(since, _FORK_GAP))
-        room = _MAX_ADOPTIONS - len(taken)
+        room = max(self._most - len(taken), 0)
         stems, self.waiting = self.waiting[:room], self.waiting[room:]
         return list(map(Orphan, stems))
 
     def delivered(self) -> None:
-        self._rest = _MIN_REST
+        self._rest, self._most = _MIN_REST, min(self._most + 1, _MAX_ADOPTIONS)
 
     def failed(self, orphan: Orphan) -> None:
         """Tries again later, unless another has delivered it."""
-        if self.search_at == math.inf and os.path.exists(orphan.stem + ".ring"):
+        if not os.path.exists(orphan.stem + ".ring"):
+            return
+        self._most = 1
+        if self.search_at == math.inf:
             self.search_within(self._rest)
             self._rest = min(2 * self._rest, _MAX_REST)

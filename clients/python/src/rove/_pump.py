@@ -28,7 +28,9 @@ _ADOPTION_SECONDS = 30.0
 """How long a line for a dead neighbour's ring may stand still."""
 _IN_ORDER = 1
 """Begins such a line, in the place of a poll's `want`."""
-_FRAME_BYTES, _MAX_UNWRITTEN = 1 << 20, 16 << 20
+_FRAME_BYTES = 16 << 10
+"""A poll follows each full frame, so a slow link that carries a backlog is never silent."""
+_MAX_UNWRITTEN = 16 << 20
 _PROBLEMS: dict[bytes, Code] = {b"\1": "dropped", b"\2": "refused"}
 
 # Unlike epoll, these keep no state in the kernel, which a fork would share.
@@ -363,4 +365,6 @@ class Pump:
             line.sent = max(start, min(self._ring.tail, line.room, start + _FRAME_BYTES))
             if line.sent > start:
                 line.write(Kind.BYTES, uint(now()) + uint(start) + self._ring.read(start, line.sent))
+            if line.sent == start + _FRAME_BYTES:
+                self._poll(line)
             return line.sent > start

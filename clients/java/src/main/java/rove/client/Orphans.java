@@ -18,6 +18,8 @@ final class Orphans {
 
   private final Set<String> waiting = new LinkedHashSet<>();
   private long rest = MIN_REST;
+  /** It falls to one at a failure, since many lines on a slow link are all too slow. */
+  private int most = MAX_ADOPTIONS;
 
   void searchNow() {
     searchAt = Time.now();
@@ -34,7 +36,7 @@ final class Orphans {
   /** Those to add to the ones whose lines are open. */
   List<Orphan> next(Collection<String> taken) {
     taken.forEach(waiting::remove);
-    List<String> stems = waiting.stream().limit(MAX_ADOPTIONS - taken.size()).toList();
+    List<String> stems = waiting.stream().limit(Math.max(most - taken.size(), 0)).toList();
     stems.forEach(waiting::remove);
     return stems.stream().map(Orphan::new).toList();
   }
@@ -43,7 +45,11 @@ final class Orphans {
   void ended(Orphan orphan, long now) {
     if (!new File(orphan.stem + ".ring").exists()) {
       rest = MIN_REST;
-    } else if (searchAt == Time.NEVER) {
+      most = Math.min(most + 1, MAX_ADOPTIONS);
+      return;
+    }
+    most = 1;
+    if (searchAt == Time.NEVER) {
       searchAt = now + rest;
       rest = Math.min(2 * rest, MAX_REST);
     }

@@ -21,8 +21,8 @@ final class Pump implements Line.Keeper {
   private static final long ADOPTION_PATIENCE = 30_000;
   /** Begins such a line, in the place of a poll's {@code want}. */
   private static final int IN_ORDER = 1;
-  /** Bounds how long emitting can be kept from the ledger. */
-  private static final int FRAME_BYTES = 256 << 10;
+  /** A poll follows each full frame, so a slow link that carries a backlog is never silent. */
+  private static final int FRAME_BYTES = 16 << 10;
 
   final Orphans orphans = new Orphans();
   /** The position that a flush waits for. */
@@ -223,6 +223,7 @@ final class Pump implements Line.Keeper {
     if (start < end) {
       line.sent = Math.min(end, start + FRAME_BYTES);
       line.send(Frame.BYTES, new Encoder().uint(Ring.now()).uint(start).raw(ring.read(start, line.sent)).bytes());
+      if (line.sent == start + FRAME_BYTES) poll(line);
     }
     if (want > Math.max(line.want, ring.progress.settled())) poll(line);
     return Math.max(start, line.sent) < end;
