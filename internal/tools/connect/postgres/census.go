@@ -63,19 +63,19 @@ func (db *server) published() string {
 		withPartitions(`SELECT prrelid FROM pg_publication_rel JOIN publication p ON prpubid = p.oid
 			UNION SELECT c.oid FROM pg_class c, publication WHERE (SELECT puballtables OR schemas <> '{}' FROM publication)
 			AND c.oid >= `+firstUserOID+` AND relkind IN ('r', 'p') AND relpersistence = 'p' AND (puballtables OR relnamespace = ANY (schemas))`) + `,
-		members AS (SELECT tree.*, (SELECT xmin FROM pg_type WHERE oid = reltype)::text::int8 AS named,
-			coalesce((SELECT xmin FROM pg_inherits WHERE inhrelid = tree.oid AND relispartition)::text::int8, 0) AS attached, ` + written + ` AS written,
-			(SELECT nspname FROM pg_namespace WHERE oid = relnamespace) AS schema
+		members AS NOT MATERIALIZED (SELECT tree.*, (SELECT xmin FROM pg_type WHERE oid = reltype)::text::int8 AS named,
+			coalesce((SELECT xmin FROM pg_inherits WHERE inhrelid = tree.oid AND relispartition)::text::int8, 0) AS attached, ` + written + ` AS written
 			FROM tree WHERE relpersistence = 'p'),
-		kin (id) AS (SELECT inhrelid FROM members m JOIN pg_inherits i ON inhparent = m.oid WHERE relhassubclass AND NOT EXISTS (` + listedWithout + `)
+		kin (id) AS ((SELECT inhrelid FROM members m JOIN pg_inherits i ON inhparent = m.oid WHERE relhassubclass AND (relkind = 'p' OR NOT EXISTS (` + listedWithout + `))
+				EXCEPT SELECT oid FROM members WHERE relkind <> 'f')
 			UNION SELECT inhrelid FROM kin JOIN pg_inherits ON inhparent = id),
-		unread AS (SELECT c.oid FROM (SELECT id FROM kin EXCEPT SELECT oid FROM members WHERE relkind <> 'f') k JOIN pg_class c ON c.oid = id
-			WHERE relkind IN ('r', 'f') AND relpersistence <> 't') `
+		unread AS (SELECT c.oid FROM kin JOIN pg_class c ON c.oid = id WHERE relpersistence <> 't'
+			AND (relkind = 'f' OR relkind = 'r' AND NOT EXISTS (SELECT FROM members m WHERE m.oid = id))) `
 }
 
 // listedWithout finds that m was listed with ONLY, since it already had the child in i, a row of pg_inherits.
 const listedWithout = `SELECT FROM pg_publication_rel r JOIN publication p ON prpubid = p.oid
-	WHERE m.relkind = 'r' AND prrelid = m.oid AND r.oid > inhrelid AND age(r.xmin) <= age(i.xmin) AND inhrelid NOT IN (SELECT id FROM ids)`
+	WHERE prrelid = m.oid AND r.oid > inhrelid AND age(r.xmin) <= age(i.xmin)`
 
 // settingsAndDigest selects those of a census.
 func (db *server) settingsAndDigest() (settings, digest string) {
@@ -84,7 +84,8 @@ func (db *server) settingsAndDigest() (settings, digest string) {
 		schemas = ", ARRAY(SELECT oid FROM pg_publication_namespace WHERE pnpubid = p.oid ORDER BY 1)"
 	}
 	settings = `coalesce((SELECT concat_ws(' ', p.oid, altered, ARRAY(SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid ORDER BY 1)` + schemas + `) FROM publication p), '')`
-	return settings, `concat_ws(' ', hashtextextended(` + settings + `, 0), (SELECT sum(hashtextextended(concat_ws(' ', oid, named, attached, written, schema), 0)) FROM members),
+	return settings, `concat_ws(' ', hashtextextended(` + settings + `, 0), (SELECT sum(hashtextextended(concat_ws(' ', oid, named, attached, written), 0)) FROM members),
+		(SELECT sum(hashtextextended(nspname, oid::int8)) FROM pg_namespace WHERE oid IN (SELECT DISTINCT relnamespace FROM members)),
 		(SELECT sum(hashtextextended(oid::text, 0)) FROM unread))`
 }
 
@@ -94,7 +95,7 @@ func (db *server) takeCensus(ctx context.Context, publication string) (*census, 
 	c := new(census)
 	settings, digest := db.settingsAndDigest()
 	err := db.ask(ctx, db.published()+`SELECT `+settings+`, `+digest+`, (SELECT coalesce(json_object_agg(m.oid, json_build_object(
-		'Named', named, 'Attached', attached, 'Schema', schema, 'Written', written, 'Rewritten', relfilenode NOT IN (0, m.oid), 'Native', EXISTS (
+		'Named', named, 'Attached', attached, 'Schema', (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), 'Written', written, 'Rewritten', relfilenode NOT IN (0, m.oid), 'Native', EXISTS (
 			SELECT FROM pg_depend d, pg_type t WHERE classid = 'pg_type'::regclass AND objid = reltype AND deptype = 'i' AND t.oid = reltype AND t.xmin = d.xmin AND t.cmin = d.cmin
 			AND (attached = 0 OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = m.oid AND attnum > 0 AND a.xmin = d.xmin AND a.cmin = d.cmin))))), '{}') FROM members m),
 		(SELECT coalesce(json_object_agg(oid, oid::regclass::text), '{}') FROM unread),

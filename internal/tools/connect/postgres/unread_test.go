@@ -56,6 +56,7 @@ func TestNoStartCountsWhileAChildTableIsUnread(t *testing.T) {
 	s.take("healthy", "open")
 	s.db.Exec("INSERT INTO chunk (order_id, status) VALUES ('healthy', 'approved')")
 	s.db.Exec("UPDATE ONLY invoices SET status = 'paid'")
+	awaitConfirmed(s.db)
 	s.breaksFrom("ALTER PUBLICATION rove ADD TABLE chunk")
 	s.take("later", "open", "paid")
 	s.want(map[string]int{"healthy approved-first unsure": 1, "later approved-first violated": 1})
