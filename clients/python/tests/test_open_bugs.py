@@ -1,5 +1,7 @@
 """Bugs that docs/known-issues.md lists. Each test is expected to fail."""
 
+import asyncio
+
 import pytest
 
 import test_signals
@@ -37,3 +39,26 @@ def test_a_childs_key_leaves_its_parents_others_sure(run):
 )
 def test_with_no_drainer_sigterm_soon_ends_a_program(in_memory, run, key, test):
     test(run, key)
+
+
+@known_bug("it has listed")
+def test_an_abandoned_generator_costs_no_scan_of_the_loops_tasks(bank, monkeypatch):
+    async def messages():
+        with bank.flow():
+            yield
+
+    async def read():
+        scans, all_tasks = [], asyncio.all_tasks
+        monkeypatch.setattr(asyncio, "all_tasks", lambda *loop: scans.append(1) or all_tasks(*loop))
+        async for _ in messages():
+            break
+        await asyncio.sleep(0.01)
+        return scans
+
+    assert not asyncio.run(read()), "it has listed all tasks"
+
+
+@known_bug("they are neighbours")
+def test_clusters_behind_one_proxy_keep_their_rings_apart(spool, new_client):
+    clients = [new_client(nodes=[f"http://127.0.0.1:1/{cluster}"]) for cluster in ("test", "live")]
+    assert len({client._carrier.sender.ring.place.prefix for client in clients}) == 2, "they are neighbours"
