@@ -12,7 +12,7 @@ A deadline that only the cluster's rules have counts as if it had run out, since
 
 **Other ways.** Reading the retention from the archived rules needs no change in the nodes. But those may come after the first events, and don't show what a removed entity keeps. A fixed short time would write most retries twice.
 
-**What is left.** The nodes don't log a monitor's birth, so this is worked out. An open verdict or a stopped reader keeps a monitor longer. If that outlasts both times, as it may with a retention of seconds, the backtest takes the key for new too soon.
+**What is left.** The nodes don't log a monitor's birth, so this is worked out. An open verdict or a stopped reader keeps a monitor longer. If that outlasts both times, as it may with a retention of seconds, the backtest takes the key for new too soon (`TestAKeyThatTheClusterKeptForLongerIsNotTakenForNew`, which is expected to fail).
 Hours that were written by format 6, or from its nodes, have no retentions, and no key is taken for new in them.
 
 **Cost.** One map lookup for each event in the archiver. A retry that comes after the retention is written twice.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -19,6 +21,28 @@ const (
 	// DecidedType says that the rule which its Attrs name was satisfied or violated. It is needed only near the history's end.
 	DecidedType = "\x00decided"
 )
+
+// HeldType is that of an event which comes when a later one was emitted, and says by its Age how long the sender held that.
+const HeldType = "\x00held"
+
+// holds has the times in which senders held an event, in order of their starts and of their ends.
+type holds []cluster.Span
+
+func (h *holds) add(held cluster.Span) {
+	if len(*h) == 0 || held.To > (*h)[len(*h)-1].To {
+		*h = append(*h, held)
+	}
+}
+
+// heardAt returns the earliest emit of an event that is still held at a time, or Forever. Times must not go back.
+func (h *holds) heardAt(at time.Duration) time.Duration {
+	for ; len(*h) > 0; *h = (*h)[1:] {
+		if (*h)[0].To >= at {
+			return (*h)[0].From
+		}
+	}
+	return monitor.Forever
+}
 
 func isHindsight(e *event.Event) bool {
 	return e.Type == SettledType || e.Type == UnheardType || e.Type == UnsettledType || e.Type == GaveUpType || e.Type == ExpiredType

@@ -22,7 +22,7 @@ import (
 const SuspectedType = "\x00suspected"
 
 const (
-	// windowEvents of a key are held at most, so that the order of generations and the senders' delays are known ahead.
+	// windowEvents of a key are held at most, so that the order of generations and the senders' short delays are known ahead.
 	windowEvents = 1 << 12
 	// clockSlack is how far the times of two nodes may be off.
 	clockSlack = 2 * time.Second
@@ -70,6 +70,7 @@ type History struct {
 	horizon          time.Duration   // the latest arrival that has been in the window
 	begun, undecided bool
 	hindsight        hindsight
+	holds            holds
 	gaveUp           givingUp
 	// decided has the instances that the cluster has decided near the history's end.
 	decided map[verdict.Instance]bool
@@ -111,6 +112,7 @@ func (h *History) Begin(entity, key string, c *Coverage) error {
 	h.entity, h.key, h.theirs, h.reach = entity, key, h.InForce.Entity(entity), monitor.Forever
 	clear(h.gaveUp)
 	clear(h.decided)
+	h.holds = nil
 	return h.beginLife()
 }
 
@@ -142,7 +144,12 @@ type Arrival struct {
 
 // Add takes the key's next arrival, and keeps what the event aliases.
 func (h *History) Add(e *event.Event, a Arrival) error {
-	if e.Type == DecidedType {
+	now := clockOf(a.At)
+	switch e.Type {
+	case HeldType:
+		h.holds.add(cluster.Span{From: max(now, 1), To: now + e.Age})
+		return nil
+	case DecidedType:
 		instance := verdict.Instance{Rule: string(e.Attrs)}
 		if len(e.After) > 0 {
 			instance.Trigger = e.After[0]
@@ -150,7 +157,6 @@ func (h *History) Add(e *event.Event, a Arrival) error {
 		h.decided[instance] = true
 		return nil
 	}
-	now := clockOf(a.At)
 	h.window, h.arrivals, h.fired = append(h.window, *e), append(h.arrivals, now), append(h.fired, now-max(a.Held, timeoutLag))
 	if last := len(h.window) - 1; e.Source != "" {
 		h.window[last].Emitted = max(now-e.Age+a.Cut, 1)
@@ -246,7 +252,7 @@ func (h *History) lookAhead() {
 	}
 	// A sender is not heard while it still holds an event.
 	h.heard = slices.Grow(h.heard[:0], len(h.window))[:len(h.window)]
-	heard := monitor.Forever
+	heard := h.holds.heardAt(h.horizon + 1)
 	for i := range slices.Backward(h.window) {
 		heard = min(heard, cmp.Or(h.window[i].Emitted, monitor.Forever))
 		// What had not fired by a later arrival had not by this one, unless a verdict shows that.

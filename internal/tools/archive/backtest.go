@@ -185,6 +185,10 @@ func (r *jobReader) read(ctx context.Context, j job, number int) error {
 			}
 			taken += min(int64(a.Seq), 1) // a mark is no event
 			r.failure = cmp.Or(r.failure, r.dealer.deal(r.pack(&a, j.part, place)))
+			if a.Source != "" && (mayHoldDoubt(now, a.Age) || mayHoldDoubt(old, a.Age)) {
+				a.Event = event.Event{Type: check.HeldType, Age: max(a.Age-millis(a.stamp.Cut), 0)}
+				r.failure = cmp.Or(r.failure, r.dealer.deal(r.pack(&a, j.part, place)))
+			}
 		}
 		return r.failure
 	})
@@ -193,6 +197,11 @@ func (r *jobReader) read(ctx context.Context, j job, number int) error {
 
 func readsAttrs(entity *rules.Entity, eventType string) bool {
 	return entity != nil && entity.Type(eventType) != nil && entity.Type(eventType).ReadsAttrs
+}
+
+// mayHoldDoubt reports whether an event is so old that a doubt from after its emit may have been due before its arrival.
+func mayHoldDoubt(entity *rules.Entity, age time.Duration) bool {
+	return entity != nil && entity.DoubtWait() > 0 && age > entity.DoubtWait()/2
 }
 
 // parseMark makes an event of a verdict that tells what the cluster knew. For any other, it leaves no key.
