@@ -2,7 +2,10 @@ package rove.client;
 
 import java.lang.reflect.Method;
 import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Shows a {@link Session} where a connection's transactions begin and end. Every call stays the driver's own. */
 final class JdbcWrapper {
@@ -20,7 +23,7 @@ final class JdbcWrapper {
     return switch (method.getName()) {
       case "createStatement", "prepareStatement", "prepareCall" ->
           statement(method.getReturnType(), proceed.call(), first instanceof String sql ? sql : null);
-      case "setSavepoint" -> session.run(null, proceed);
+      case "setSavepoint" -> session.run("SAVEPOINT", Set.of(), proceed);
       case "commit" -> session.commit(proceed);
       case "setAutoCommit" -> (Boolean) first ? session.commit(proceed) : proceed.call();
       case "rollback" -> first == null ? session.rollBack(proceed) : proceed.call();
@@ -38,10 +41,45 @@ final class JdbcWrapper {
   }
 
   private Object statement(Class<?> type, Object base, String prepared) {
+    Batch batch = new Batch();
     return Proxies.around(type, base, (method, args, proceed) -> {
       String name = method.getName();
-      if (!name.startsWith("execute")) return name.equals("getConnection") ? connection : proceed.call();
-      return session.run(!args.isEmpty() && args.get(0) instanceof String sql ? sql : prepared, proceed);
+      String given = !args.isEmpty() && args.get(0) instanceof String sql ? sql : null;
+      return switch (name) {
+        case "getConnection" -> connection;
+        case "addBatch" -> batch.add(given, proceed);
+        case "clearBatch" -> batch.clear(proceed);
+        case "executeBatch", "executeLargeBatch" -> batch.run(prepared, proceed);
+        default -> name.startsWith("execute") ? session.run(given != null ? given : orEmpty(prepared), Set.of(), proceed) : proceed.call();
+      };
     });
+  }
+
+  private static String orEmpty(String sql) {
+    return sql == null ? "" : sql;
+  }
+
+  /** The flows that have added to a statement's batch. They use the transaction in which it runs, which may be a later one. */
+  private final class Batch {
+    private final Set<Flow> flows = new HashSet<>();
+    private final List<String> texts = new ArrayList<>();
+
+    Object add(String sql, Flow.Work<Object, Exception> add) throws Exception {
+      Object result = add.call();
+      flows.add(Flow.current());
+      if (sql != null) texts.add(sql);
+      return result;
+    }
+
+    Object clear(Flow.Work<Object, Exception> clear) throws Exception {
+      flows.clear();
+      texts.clear();
+      return clear.call();
+    }
+
+    Object run(String prepared, Flow.Work<Object, Exception> execute) throws Exception {
+      // The driver forgets a batch once it runs, and keeps it if the entry fails before that.
+      return session.run(prepared != null ? prepared : String.join("\n;", texts), new HashSet<>(flows), () -> clear(execute));
+    }
   }
 }

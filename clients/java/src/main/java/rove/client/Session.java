@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -25,10 +24,6 @@ import java.util.stream.Collectors;
  */
 final class Session {
   private static final String FAILED_TRANSACTION = "25P02";
-  private static final Pattern ONLY_COMMIT = Pattern.compile(
-      "(?i)(?:\\s|/\\*[^*]*\\*/)*+(?:commit|end)(?:\\s++(?:work|transaction|and|no|chain))*+(?:[\\s;]|/\\*[^*]*\\*/)*+");
-  /** The entry waits for these, since its query takes the snapshot. A seal ties their events all the same. */
-  private static final Pattern SETS_UP = Pattern.compile("(?i)\\s*(?:set|reset|show|lock|begin|start|rollback|abort)\\b");
   /** Bounds the token that a relay reads with each event from SQL. */
   private static final int TOKEN_BYTES = 4 << 10;
   private static final int MAX_KEYS = 100;
@@ -45,6 +40,8 @@ final class Session {
   private long call;
   /** Statements may have run since the last commit or rollback. */
   private boolean used;
+  /** SQL has begun a transaction that has no entry yet, so it is open even under auto-commit. */
+  private boolean begun;
   /** The program has a way to the driver's own connection. */
   private boolean exposed;
 
@@ -71,6 +68,10 @@ final class Session {
    * gone, the transaction may be another one, so that entry's flows have no part in it.
    */
   private void enter() throws SQLException {
+    enter(Set.of());
+  }
+
+  private void enter(Set<Flow> others) throws SQLException {
     long number = CALLS.incrementAndGet();
     String source = query("json_extract_path_text(rove.open(?)::json, 'probe')", request(number), row -> row.getString(1)).get(0);
     if (probe == null || !probe.source.equals(source)) {
@@ -79,7 +80,9 @@ final class Session {
       call = number;
     }
     flows.add(Flow.current());
+    flows.addAll(others);
     used = true;
+    begun = false;
     if (probe != null) hold(probe);
   }
 
@@ -94,28 +97,48 @@ final class Session {
     if (probe != null) probe.keep(mark);
     probe = null;
     used = false;
+    begun = false;
     flows.clear();
   }
 
-  /** Enters for a flow that is new to the transaction. With no flow, as in a migration, it needs no schema. */
-  private void include() throws SQLException {
+  private boolean isNew(Flow flow) {
+    return flow != null && !flows.contains(flow);
+  }
+
+  /** Enters if the current flow or another is new to the transaction. With no flow, as in a migration, it needs no schema. */
+  private void include(Set<Flow> others) throws SQLException {
     Flow flow = Flow.current();
     try {
-      if (flow != null && !flows.contains(flow)) enter();
+      if (isNew(flow) || others.stream().anyMatch(this::isNew)) enter(others);
     } catch (SQLException e) {
       if (!FAILED_TRANSACTION.equals(e.getSQLState())) throw e; // or else the program's call says so in its own way
     }
-    if (flow == null) flows.add(null);
+    if (flow == null || others.stream().anyMatch(Objects::isNull)) flows.add(null);
   }
 
-  /** The text is null for a batch or a savepoint. */
-  Object run(String sql, Flow.Work<Object, Exception> statement) throws Exception {
-    if (sql != null && ONLY_COMMIT.matcher(sql).matches()) return seal(statement);
-    if (probe != null || !db.getAutoCommit()) {
-      if (sql == null || !SETS_UP.matcher(sql).lookingAt()) include();
+  private boolean mayBeOpen() throws SQLException {
+    return probe != null || begun || !db.getAutoCommit();
+  }
+
+  /** Runs a text for the current flow, and for the others that have added to its batch. */
+  Object run(String sql, Set<Flow> others, Flow.Work<Object, Exception> statement) throws Exception {
+    if (SqlText.isOnlyCommit(sql)) return seal(statement);
+    if (SqlText.setsUp(sql)) return setUp(sql, others, statement);
+    if (mayBeOpen()) {
+      include(others);
       used = true;
     }
     return statement.call();
+  }
+
+  /** The entry waits for such a text, since its query takes the snapshot. A seal ties the text's events all the same. */
+  private Object setUp(String sql, Set<Flow> others, Flow.Work<Object, Exception> statement) throws Exception {
+    used |= mayBeOpen();
+    Object result = statement.call();
+    boolean ends = SqlText.ends(sql);
+    begun = !ends && (begun || SqlText.begins(sql));
+    if (!ends && SqlText.goesOn(sql) && mayBeOpen()) include(others);
+    return result;
   }
 
   /** Gives out something by which statements can pass the wrapper by. */
@@ -151,7 +174,7 @@ final class Session {
     Ticket ticket = null;
     long mark = Ticket.ENDED;
     try {
-      if (probe != null) include();
+      if (probe != null) include(Set.of());
       flows.add(Flow.current());
       if (probe != null || flows.stream().anyMatch(Objects::nonNull)) ticket = writeSeal();
       Object result = commit.call();

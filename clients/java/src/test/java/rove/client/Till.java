@@ -111,6 +111,8 @@ final class Till {
     switch (parcel) {
       case "left-open" -> payAndLeaveOpen(parcel);
       case "prepared-batch" -> payInABatch(db, parcel);
+      case "added-to-a-batch", "added-as-text", "after-a-setting", "between-texts" -> payInAMessage(db, parcel);
+      case "isolated", "isolated-in-a-batch" -> payIsolated(db, parcel);
       case "copy-in-a-transaction" -> copy(db, parcel);
       case "prepared-early", "prepared-early-and-unwrapped" -> payEarly(parcel);
       case "copy-by-a-pooler", "lone-by-a-pooler" -> payByAPooler(parcel);
@@ -162,6 +164,36 @@ final class Till {
       insert.executeBatch();
       insert.getConnection().commit();
     }
+  }
+
+  /** A consumer's own flow runs the batch and commits, and knows nothing of the parcel. */
+  private void payInAMessage(Connection db, String parcel) throws SQLException {
+    String insert = "INSERT INTO payments VALUES ('" + parcel + "')";
+    Flow consumer = Flow.callIn(null, () -> rove.importFlow(""));
+    Statement batch = parcel.equals("added-to-a-batch") ? db.prepareStatement(insert) : db.createStatement();
+    db.setAutoCommit(parcel.equals("between-texts"));
+    consumer.run(() -> Database.execute(db, db.getAutoCommit() ? "BEGIN" : "SET LOCAL lock_timeout = '1min'"));
+    switch (parcel) {
+      case "added-to-a-batch" -> ((PreparedStatement) batch).addBatch();
+      case "added-as-text" -> batch.addBatch(insert);
+      case "after-a-setting" -> Database.execute(db, "SET LOCAL lock_timeout = '1min'; " + insert);
+      default -> Database.execute(db, insert);
+    }
+    consumer.run(() -> {
+      batch.executeBatch();
+      Database.execute(db, "COMMIT");
+    });
+  }
+
+  private static void payIsolated(Connection db, String parcel) throws SQLException {
+    String set = "/* till */ -- first\nSET TRANSACTION ISOLATION LEVEL REPEATABLE READ";
+    try (Statement statement = db.createStatement()) {
+      if (parcel.equals("isolated")) statement.execute(set);
+      else statement.addBatch(set);
+      statement.addBatch("INSERT INTO payments VALUES ('" + parcel + "')");
+      statement.executeBatch();
+    }
+    db.commit();
   }
 
   /** SQL begins the first transaction, and something other than SQL through the wrapper ends it. */
