@@ -57,7 +57,7 @@ func hasFallen(told, now *clientproto.Greeting) bool {
 			return true
 		}
 	}
-	return now.Retain < told.Retain || now.Usual < told.Usual
+	return now.Retain < told.Retain || now.Usual < told.Usual || now.RetainIdle < told.RetainIdle
 }
 
 var errRetentionFell = errors.New("a retention has fallen: connect again to learn it")
