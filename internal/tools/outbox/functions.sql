@@ -86,13 +86,15 @@ CREATE OR REPLACE FUNCTION rove.database() RETURNS text LANGUAGE sql AS $$
     SELECT rove.name_of(pg_postmaster_start_time()) || CASE WHEN pg_is_in_recovery() THEN '_standby' ELSE '' END
 $$;
 
--- The names whose transactions are all here: that of its probes, this run's, and those of the last few that ended cleanly. It records this run.
+-- The names whose transactions are all here: that of its probes, this run's, and those of the last few that ended cleanly. It records this run, and the database's home.
 CREATE OR REPLACE FUNCTION rove.names() RETURNS text[] LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF current_setting('transaction_read_only')::boolean THEN -- as on a standby
         RETURN ARRAY[rove.database()];
     END IF;
     INSERT INTO rove.runs (started) SELECT pg_postmaster_start_time() EXCEPT SELECT started FROM rove.runs WHERE writer = xmin;
+    INSERT INTO rove.homes (database, place, log) SELECT current_database(), rove.place(), rove.log()
+    WHERE NOT EXISTS (SELECT FROM rove.homes WHERE database = current_database() AND place = (SELECT rove.place()));
     RETURN rove.name_of(NULL) || ARRAY(SELECT rove.name_of(started) FROM (
         SELECT started FROM rove.runs WHERE writer = xmin GROUP BY 1 ORDER BY started <> pg_postmaster_start_time(), started DESC LIMIT 8) latest);
 END $$;
@@ -117,7 +119,7 @@ DECLARE
     entry    jsonb;
     previous jsonb;
     ticket   text;
-    given    boolean := after IS NOT NULL;
+    given    boolean := coalesce(json_typeof(after), 'null') <> 'null';
     -- A client library's `after` is an object, and has its flow already.
     of_sql   boolean := NOT given OR json_typeof(after) = 'string' OR pg_trigger_depth() > 0;
     flow     text[] := rove.flow();

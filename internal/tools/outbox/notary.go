@@ -17,6 +17,9 @@ const (
 	storeInterval = time.Second
 	// askedTickets bounds one query, which holds a lock for each.
 	askedTickets = 256
+	// A backlog of notes is read in portions that take about portionTime, so that questions get their turn on a slow link.
+	portionTime  = 2 * time.Second
+	leastPortion = 256 << 10
 )
 
 // notary is the loop that tells the cluster which events each transaction had. It has its own connections, so no backlog delays it.
@@ -25,6 +28,8 @@ type notary struct {
 	stream *nodestream.Stream[[]string] // of tickets
 	// after is the ticket at which a backlog of notes goes on.
 	after string
+	// portion is the bytes of notes that are read next, if that is over leastPortion.
+	portion int
 }
 
 // serve runs until ctx ends. Its failures stop no event, so it waits them all out.
@@ -106,11 +111,16 @@ func isPrintable(name string) bool {
 
 // store claims the database's names, and sends the notes that are not under way.
 func (n *notary) store(ctx context.Context) error {
-	names, rows, err := n.table.unstored(ctx, n.after)
+	portion, began := max(n.portion, leastPortion), time.Now()
+	names, rows, err := n.table.unstored(ctx, n.after, portion)
 	if err != nil {
 		return err
 	}
 	n.after = ""
+	if size := nameBytes(rows) + len(rows)*rowOverhead; size >= portion {
+		n.after = rows[len(rows)-1].Ticket
+		n.portion = int(min(float64(size)*portionTime.Seconds()/time.Since(began).Seconds(), storedBytes))
+	}
 	cut := isFull(rows)
 	if cut {
 		last := rows[len(rows)-1].Ticket

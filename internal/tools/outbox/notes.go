@@ -28,6 +28,8 @@ const (
 	// storedRows and storedBytes bound what is stored at a time, and so a note. A larger one makes every key unsure.
 	storedRows  = 200_000
 	storedBytes = 32 << 20
+	// rowOverhead is about what a row takes on its way from the database, beside its entity and key.
+	rowOverhead = 128
 	// notedSeals bounds the seals that become notes in one go, unless their events or a question come first.
 	notedSeals = 20_000
 	// pieceBytes bounds the names in one stored note, whose text has them twice.
@@ -59,17 +61,22 @@ type standing struct {
 	Elsewhere bool
 	Rows      []noted
 	open      bool
+	// prepared says that some transaction awaits the second phase of its commit. Its session has left it, and an entry holds no lock.
+	prepared bool
 }
 
 // standings looks tickets up. The locks are tried first, so that one that is free has all its rows.
 func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]standing, error) {
 	sources, writers, calls := columns(tickets)
-	var free []struct{ Free bool }
+	var free []struct{ Free, Prepared bool }
 	var all []standing
 	err := t.run(ctx,
-		into(&free, `SELECT pg_try_advisory_xact_lock(rove.lock_of(ticket)) FROM unnest($1::text[]) ticket`, sources),
+		into(&free, `
+			SELECT pg_try_advisory_xact_lock(rove.lock_of(ticket)), EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())
+			FROM unnest($1::text[]) ticket`, sources),
 		execute(`SELECT rove.note_seals(ARRAY(
 			SELECT DISTINCT transaction FROM rove.relay_seals WHERE call = ANY(ARRAY(SELECT rove.call_of(unnest($1::text[])))) AND NOT noted))`, sources),
+		unlock,
 		into(&all, `
 			SELECT pg_is_in_recovery() OR split_part(q.writer, '/', 1) NOT IN (SELECT unnest(rove.names())) OR strpos(q.writer, '#') > 0
 					OR EXISTS (SELECT FROM rove.relay_stored s WHERE s.writer = q.writer AND block = call / 1024 AND get_bit(calls, (call % 1024)::int) = 1),
@@ -81,7 +88,7 @@ func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]sta
 		return nil, err
 	}
 	for i := range all {
-		all[i].open = !free[i].Free
+		all[i].open, all[i].prepared = !free[i].Free, free[i].Prepared
 	}
 	return all, nil
 }
@@ -127,7 +134,7 @@ func (s *standing) reply(held event.Reference) (_ clientproto.Reply, ok bool) {
 	case s.Elsewhere:
 		return clientproto.Reply{State: clientproto.Unknown}, true
 	case strings.HasSuffix(held.Writer, "~"): // a probe, whose transaction is sealed or has not committed
-		if held.Mark == markEnded {
+		if held.Mark == markEnded && !s.prepared {
 			return clientproto.Reply{State: clientproto.Final}, true
 		}
 		return clientproto.Reply{State: clientproto.SoFar}, true
@@ -148,16 +155,22 @@ func columns(tickets []event.Reference) (sources, writers []string, calls []int6
 	return sources, writers, calls
 }
 
-// unstored returns the database's names, and the rows of the tickets after one, in order. If there are more, its last ticket may lack some.
-func (t *table) unstored(ctx context.Context, after string) (_ []string, rows []noted, err error) {
+// unstored returns the database's names, and the rows of the tickets after one, in order. It begins no ticket past a portion of bytes.
+// If the rows are full, the last ticket may lack some.
+func (t *table) unstored(ctx context.Context, after string, portion int) (_ []string, rows []noted, err error) {
 	var names []struct{ All []string }
 	noteSeals := execute(`SELECT rove.note_seals(ARRAY(SELECT transaction FROM rove.relay_seals WHERE NOT noted ORDER BY id LIMIT $1))`, notedSeals)
 	// The planner knows no LIMIT behind a view's barrier, and would often sort the whole backlog.
-	err = t.run(ctx, into(&names, `SELECT rove.names()`), noteSeals, execute(`SET LOCAL enable_sort = off`), into(&rows, `
+	err = t.run(ctx, into(&names, `SELECT rove.names()`), noteSeals, unlock, execute(`SET LOCAL enable_sort = off`), into(&rows, `
 		SELECT ticket, entity, key, source, seq, mark FROM (
 			SELECT *, sum(octet_length(entity) + octet_length(key)) OVER (ORDER BY ticket ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS before
-			FROM rove.relay_notes WHERE ticket > $1 ORDER BY ticket LIMIT $2
-		) batch WHERE coalesce(before, 0) < $3 ORDER BY ticket`, after, storedRows, storedBytes))
+			FROM rove.relay_notes WHERE ticket > $1 AND ticket <= (
+				SELECT max(ticket) FROM (
+					SELECT ticket, sum(octet_length(entity) + octet_length(key) + $5::int) OVER (ORDER BY ticket ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS before
+					FROM rove.relay_notes WHERE ticket > $1 ORDER BY ticket LIMIT $4::int / $5::int + 1
+				) portion WHERE coalesce(before, 0) < $4::int)
+			ORDER BY ticket LIMIT $2
+		) batch WHERE coalesce(before, 0) < $3 ORDER BY ticket`, after, storedRows, storedBytes, portion, rowOverhead))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -165,12 +178,13 @@ func (t *table) unstored(ctx context.Context, after string) (_ []string, rows []
 }
 
 // isFull reports whether unstored may have left rows out. A character takes up to four times as many bytes in the database.
-func isFull(rows []noted) bool {
-	size := 0
+func isFull(rows []noted) bool { return len(rows) == storedRows || nameBytes(rows) >= storedBytes/4 }
+
+func nameBytes(rows []noted) (size int) {
 	for i := range rows {
 		size += len(rows[i].Entity) + len(rows[i].Key)
 	}
-	return len(rows) == storedRows || size >= storedBytes/4
+	return size
 }
 
 // markStored deletes the tickets' rows, and sets their bits in the same transaction.

@@ -137,7 +137,7 @@ func (r *relay) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.seen.date(rows, readAt, whole)
+	r.seen.date(rows, r.table.latest, whole)
 	answers, err := r.exchange(ctx, rows, readAt)
 	unsettled := r.settle(ctx, answers)
 	if err == nil && unsettled == nil {

@@ -20,7 +20,7 @@ type tie struct {
 	Nearby *string
 	// Probed says that the flows which have been there ask this database about it.
 	Probed bool
-	// SinceWritten is the seconds since the event or the seal before its commit was written, whichever was later.
+	// SinceWritten is the seconds from the write of the event or of the seal before its commit, whichever was later, to the query's start.
 	SinceWritten float64
 }
 
@@ -32,7 +32,7 @@ const rowColumns = `o.id, entity, key, source, seq, event, coalesce(transaction,
 		UNION ALL (SELECT kind, token FROM rove.relay_seals s WHERE s.transaction = o.transaction LIMIT 1)) any_seal LIMIT 1),
 	EXISTS (SELECT FROM rove.relay_seals s WHERE s.transaction = o.transaction
 		AND (kind = 'savepoint' OR starts_with(ticket, (SELECT '?' || rove.name_of(NULL)))) OFFSET 0),
-	extract(epoch FROM clock_timestamp() - greatest(o.written,
+	extract(epoch FROM now() - greatest(o.written,
 		(SELECT s.written FROM rove.relay_seals s WHERE s.transaction = o.transaction AND kind = 'commit' ORDER BY id DESC LIMIT 1)))::float8`
 
 // withFlow returns the texts of the tokens that an event follows, given those in its row.

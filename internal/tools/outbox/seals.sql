@@ -113,7 +113,7 @@ CREATE OR REPLACE FUNCTION rove.seal_of(of_transaction text, entry text) RETURNS
 $$;
 
 -- Gives rove.notes the events of these transactions' tickets and probes, and deletes the seals that no event needs.
--- One that only may follow events refers to a ticket with them all, so that many savepoints take no quadratic room.
+-- One that only may follow events refers to a ticket with them all, and a transaction's later exports to its first, so that many take no quadratic room.
 CREATE OR REPLACE FUNCTION rove.note_seals(transactions text[]) RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     IF current_setting('transaction_read_only')::boolean OR NOT EXISTS (SELECT FROM rove.relay_seals WHERE transaction = ANY (transactions)) THEN
@@ -126,9 +126,10 @@ BEGIN
         UPDATE rove.relay_seals SET noted = true WHERE transaction = ANY (transactions) AND NOT noted RETURNING id, transaction, call, kind, ticket
     ), holders AS (
         SELECT *, kind = 'export' OR kind = 'commit' AND id = max(id) FILTER (WHERE kind IN ('commit', 'savepoint')) OVER (PARTITION BY transaction) AS has_all,
+            CASE WHEN kind = 'export' AND row_number() OVER exports > 4 THEN first_value(ticket) OVER exports END AS same_as,
             kind = 'entry' AND count(*) OVER (PARTITION BY transaction, call) > 1 AS has_none,
             concat('?', substring(first_value(ticket) OVER (PARTITION BY transaction ORDER BY id) FROM '(db[.][^/]+/)[^/]+$'), '+?', split_part(transaction, '/', 1)) AS whole
-        FROM fresh
+        FROM fresh WINDOW exports AS (PARTITION BY transaction, kind ORDER BY id)
     ), events AS (
         SELECT transaction, entity, key, source, seq, CASE WHEN of_sql THEN 3 ELSE 2 END AS mark, (SELECT id FROM rove.seal_of(transaction, entry)) AS seal
         FROM rove.outbox WHERE transaction = ANY (ARRAY(SELECT DISTINCT transaction FROM fresh))
@@ -136,7 +137,9 @@ BEGIN
         SELECT * FROM holders WHERE NOT has_all AND NOT has_none AND transaction IN (SELECT transaction FROM events)
     )
     INSERT INTO rove.relay_new_notes
-    SELECT ticket, entity, key, source, seq, mark FROM holders JOIN events USING (transaction) WHERE has_all
+    SELECT ticket, entity, key, source, seq, mark FROM holders JOIN events USING (transaction) WHERE has_all AND same_as IS NULL
+    UNION ALL SELECT ticket, '', '', same_as, mark, mark FROM holders, generate_series(2, 3) mark
+        WHERE same_as IS NOT NULL AND transaction IN (SELECT transaction FROM events)
     UNION ALL SELECT ticket, entity, key, source, seq, mark FROM holders JOIN events ON seal = id WHERE NOT has_all
     UNION ALL SELECT ticket, '', '', whole, 1, 0 FROM unsure
     UNION ALL SELECT whole, entity, key, source, seq, 0 FROM (SELECT DISTINCT transaction, whole FROM unsure) w JOIN events USING (transaction)

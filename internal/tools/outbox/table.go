@@ -20,7 +20,7 @@ const (
 	// A batch ends at batchRows, or with the event that takes it past batchBytes.
 	batchRows  = 2000
 	batchBytes = 1 << 20
-	// queryTimeout ends the wait for a database that has vanished.
+	// queryTimeout ends the wait for a database that has sent nothing for so long.
 	queryTimeout = 20 * time.Second
 )
 
@@ -37,6 +37,7 @@ type row struct {
 	Forgotten event.ID `db:"-"` // its key's previous event, if the cluster may have forgotten that
 	stoodIn   uint64   // the stand-ins for those that the cluster has taken
 	pace      uint64   // as in stall
+	look      look
 	committed span
 	sentAt    time.Time
 
@@ -45,13 +46,17 @@ type row struct {
 	digest [sha256.Size]byte
 }
 
-// table is the outbox of one database. Each call is a transaction that is sent whole, so that a relay
-// that freezes holds no lock, and a pooler may give each to another session.
+// table is the outbox of one database. Each call is sent whole, so that a pooler may give each to another session.
+// A statement that takes a lock is committed before any large request or result, so that a relay that freezes holds none.
 type table struct {
 	config *pgx.ConnConfig
 	conn   *pgx.Conn // nil until the first call, and after a failed one
 	// worked holds the statements that have succeeded.
 	worked map[string]bool
+	// sentAt is when the last call had its connection, and latest is the last query for rows.
+	sentAt   time.Time
+	latest   look
+	patience patience
 }
 
 func openTable(url string) (*table, error) {
@@ -69,7 +74,9 @@ func openTable(url string) (*table, error) {
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = queryTimeout / time.Duration(max(len(config.Fallbacks)+1, 2))
 	}
-	return &table{config: config, worked: map[string]bool{}}, nil
+	t := &table{config: config, worked: map[string]bool{}}
+	config.DialFunc = t.patience.watch(config.DialFunc)
+	return t, nil
 }
 
 // oldest returns the next batch, without the given rows, sources and entities. A key's rows come in
@@ -104,7 +111,7 @@ func (t *table) remove(ctx context.Context, rows []row) error {
 		ids[i], digests[i], transactions[i] = rows[i].ID, rows[i].digest[:], rows[i].Transaction
 	}
 	noteSeals := execute(`SELECT rove.note_seals($1::text[])`, slices.Compact(transactions))
-	return t.run(ctx, noteSeals, execute(`
+	return t.run(ctx, noteSeals, unlock, execute(`
 		DELETE FROM rove.outbox WHERE id = ANY(ARRAY(
 			SELECT id FROM rove.outbox
 			WHERE id = ANY($1::bigint[]) AND sha256(convert_to(event, 'UTF8')) = ANY($2::bytea[]) FOR UPDATE SKIP LOCKED))`, ids, digests), noteSeals)
@@ -145,10 +152,13 @@ func (t *table) lowest(ctx context.Context, sources []string) (map[string]uint64
 }
 
 func (t *table) query(ctx context.Context, sql string, args ...any) (rows []row, err error) {
-	if err := t.run(ctx, into(&rows, sql, args...)); err != nil {
+	var primary []struct{ Name string }
+	if err := t.run(ctx, into(&primary, primaryName), into(&rows, sql, args...)); err != nil {
 		return nil, err
 	}
+	t.latest = look{t.sentAt, primary[0].Name}
 	for i := range rows {
+		rows[i].look = t.latest
 		rows[i].size, rows[i].digest = len(rows[i].Line), sha256.Sum256(rows[i].Line)
 	}
 	return rows, nil
@@ -173,29 +183,40 @@ func execute(sql string, args ...any) statement {
 	return statement{sql, args, func(pgx.Rows) error { return nil }}
 }
 
-// run sends one transaction. Each of its statements sees what was committed before that statement.
+// unlock commits the statements before it, and so frees their locks. The later ones still run in the same session.
+var unlock = execute("COMMIT AND CHAIN")
+
+// run sends one transaction, or several that unlock parts. Each of its statements sees what was committed before that statement.
 func (t *table) run(ctx context.Context, statements ...statement) error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := t.patience.begin(ctx, queryTimeout)
 	defer cancel()
-	name := statements[0].sql
+	var name string
+	for _, s := range statements {
+		name += s.sql
+	}
 	if t.conn == nil {
 		conn, err := pgx.ConnectConfig(ctx, t.config)
 		if err != nil {
-			return t.failure(name, err)
+			return t.failure(name, explain(ctx, err))
 		}
 		t.conn = conn
 	}
 	// Where serializable is the default, a read of the whole outbox would abort the services' transactions.
 	var batch pgx.Batch
 	batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
-	batch.Queue("SET LOCAL jit = off") // which would take longer than any of these queries
+	const noJIT = "SET LOCAL jit = off" // which would take longer than any of these queries
+	batch.Queue(noJIT)
 	for _, s := range statements {
 		batch.Queue(s.sql, s.args...).Query(s.read)
+		if s.sql == unlock.sql {
+			batch.Queue(noJIT)
+		}
 	}
 	batch.Queue("COMMIT")
+	t.sentAt = time.Now()
 	if err := t.conn.SendBatch(ctx, &batch).Close(); err != nil {
 		defer t.close(ctx) // after a failover, the name may lead to another server
-		return t.failure(name, err)
+		return t.failure(name, explain(ctx, err))
 	}
 	t.worked[name] = true
 	return nil

@@ -7,10 +7,25 @@ IF to_regproc('rove.id') IS NULL THEN
     EXECUTE format('CREATE FUNCTION rove.id() RETURNS text LANGUAGE sql STABLE AS $$ SELECT %L $$', gen_random_uuid());
 END IF;
 
--- What begins all sources of this database.
-CREATE OR REPLACE FUNCTION rove.log() RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT 'db.' || left(rove.id(), 8) || '/'
+-- This database among those of all servers. A standby has its primary's.
+CREATE OR REPLACE FUNCTION rove.place() RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT concat((pg_control_system()).system_identifier, '/', (SELECT oid FROM pg_database WHERE datname = current_database()))
 $$;
+
+-- What begins all sources of this database, and what the cluster lists it as. A template or a dump of the schema gives many databases
+-- one rove.id, so each has its own. Once a relay has recorded that, it outlasts a change of name, or a restore under the same name.
+CREATE OR REPLACE FUNCTION rove.log() RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    known text := (SELECT log FROM rove.homes WHERE database = current_database() ORDER BY since DESC LIMIT 1);
+BEGIN
+    IF known IS NOT NULL THEN
+        RETURN known;
+    ELSIF to_regclass('rove.homes_are_loaded') IS NULL THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = 'rove: the restore of this database has not ended';
+    END IF;
+    RETURN coalesce((SELECT log FROM rove.homes WHERE place = (SELECT rove.place()) ORDER BY since DESC LIMIT 1),
+        'db.' || left(encode(sha256(convert_to(rove.id() || rove.place(), 'UTF8')), 'hex'), 8) || '/');
+END $$;
 
 CREATE OR REPLACE FUNCTION rove.new_source() RETURNS text LANGUAGE sql AS $$
     SELECT rove.log() || left(replace(gen_random_uuid()::text, '-', ''), 12)
@@ -225,3 +240,18 @@ CREATE UNLOGGED TABLE IF NOT EXISTS rove.runs (
     started timestamptz,
     writer  xid DEFAULT xid(pg_current_xact_id()) -- a restored row has another xmin, and does not count
 );
+
+IF to_regclass('rove.homes') IS NULL THEN
+    -- The names and places under which this database has had a relay: see rove.log.
+    CREATE TABLE rove.homes (
+        database name NOT NULL,
+        place    text NOT NULL,
+        log      text NOT NULL,
+        since    timestamptz NOT NULL DEFAULT now()
+    );
+    CREATE INDEX homes_are_loaded ON rove.homes (database); -- a restore makes indexes after it has loaded the rows
+    GRANT SELECT ON rove.homes TO PUBLIC;
+    -- The cluster may list a database that an earlier release has used.
+    INSERT INTO rove.homes (database, place, log) SELECT current_database(), rove.place(), 'db.' || left(rove.id(), 8) || '/'
+    WHERE EXISTS (SELECT FROM rove.keys) OR EXISTS (SELECT FROM rove.runs) OR EXISTS (SELECT FROM rove.stored);
+END IF;
