@@ -69,10 +69,7 @@ func Read(settings, events rules.Field) *Source {
 	if !s.mapping.ByLog {
 		f["starts"].Report("starts has no effect here", "it goes with order: log")
 	}
-	s.connection = []kgo.Opt{kgo.SeedBrokers(s.brokers...), kgo.ClientID("rove")}
-	if config := mapping.ReadTLS(f["tls"]); config != nil {
-		s.connection = append(s.connection, kgo.DialTLSConfig(config))
-	}
+	s.connection = []kgo.Opt{kgo.SeedBrokers(s.brokers...), kgo.ClientID("rove"), kgo.Dialer(dialer(mapping.ReadTLS(f["tls"])))}
 	if f["sasl"].Given() {
 		s.connection = append(s.connection, kgo.SASL(readSASL(f["sasl"])))
 	}
