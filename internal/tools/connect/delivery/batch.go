@@ -42,13 +42,34 @@ type Date struct {
 	Witnessed bool
 	// Mapped says that the mapping names it. Any other that is not Witnessed may be early, and must not make an answer seem timely.
 	Mapped bool
+	// lead is how far the stated time was ahead of this process's clock, if that may be by a wrong clock or zone.
+	lead time.Duration
+}
+
+// Stated returns the Date of a time that a span or a mapping states.
+func Stated(at, now time.Time) Date {
+	const wrongZone = 24 * time.Hour
+	d := Date{At: Believe(at, now)}
+	if lead := at.Sub(now); lead > 0 && lead <= wrongZone {
+		d.lead = lead
+	}
+	return d
+}
+
+// asSent returns the time that a node is told. A lead is kept, since a trigger of the same clock may have hidden its own behind a delay.
+// One that is not believed stays as large, however long its event waits here.
+func (d Date) asSent(now time.Time) time.Time {
+	if d.lead > limits.FastClock {
+		return now.Add(d.lead)
+	}
+	return d.At.Add(d.lead)
 }
 
 // Believe returns a time that a record states, or event.UnknownTime if that can't be true, as when it is absent or in another unit.
 func Believe(stated, now time.Time) time.Time {
-	const firstYear, fastClock = 1990, 2 * time.Second
+	const firstYear = 1990
 	switch {
-	case stated.Year() < firstYear, stated.Sub(now) > fastClock:
+	case stated.Year() < firstYear, stated.Sub(now) > limits.FastClock:
 		return event.UnknownTime
 	case stated.After(now):
 		return now
@@ -79,7 +100,7 @@ func (it *item) appendTo(frames []byte, now time.Time, takesAges bool) []byte {
 		if d.Witnessed && now.Sub(d.At) <= limits.LiveWithin {
 			dated.NoteWait(d.At, now)
 		} else {
-			dated.Backdate(d.At, now)
+			dated.Backdate(d.asSent(now), now)
 		}
 		longer := clientproto.AppendEvent(frames, &dated)
 		if takesAges && dated.Replayed && (d.Witnessed || d.Mapped) && !d.At.Equal(event.UnknownTime) {

@@ -28,7 +28,8 @@ type Filler struct {
 // Add dates an event by the time that its item names, or else by when its record was written. record gives that one's name and timestamp.
 func (f *Filler) Add(batch *Batch, e *event.Event, written Date, own time.Time, record func() (string, time.Time)) {
 	if f.fruitful = true; !own.IsZero() {
-		written = Date{At: Believe(own, time.Now()), Mapped: true}
+		written = Stated(own, time.Now())
+		written.Mapped = true
 	}
 	if written.At.Equal(event.UnknownTime) && time.Since(f.undatedAt) > WarnInterval {
 		name, timestamp := record()

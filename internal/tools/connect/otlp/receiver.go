@@ -224,7 +224,7 @@ func (r *receiver) takeSpans(request *http.Request, body []byte, isProto bool) (
 	batch := delivery.NewBatch()
 	for i, span := range spans {
 		k, failure := r.translate(&mapper, span, func(e *event.Event, at time.Time) {
-			batch.Date(delivery.Date{At: delivery.Believe(at, time.Now())})
+			batch.Date(delivery.Stated(at, time.Now()))
 			batch.Add(e, false)
 		})
 		if failure != nil {

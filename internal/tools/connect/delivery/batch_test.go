@@ -1,0 +1,21 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+)
+
+func TestANodeHearsHowFarATimeIsAhead(t *testing.T) {
+	t.Parallel()
+	read := time.Now()
+	sent := read.Add(time.Minute)
+	for lead, want := range map[time.Duration]time.Time{
+		-time.Second: read.Add(-time.Second), time.Second: read.Add(time.Second), time.Hour: sent.Add(time.Hour), 1000 * time.Hour: event.UnknownTime,
+	} {
+		if got := Stated(read.Add(lead), read).asSent(sent); !got.Equal(want) {
+			t.Errorf("with a lead of %v it hears %v, and not %v", lead, got, want)
+		}
+	}
+}
