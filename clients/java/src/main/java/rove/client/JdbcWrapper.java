@@ -50,7 +50,8 @@ final class JdbcWrapper {
         case "addBatch" -> batch.add(given, proceed);
         case "clearBatch" -> batch.clear(proceed);
         case "executeBatch", "executeLargeBatch" -> batch.run(prepared, proceed);
-        default -> name.startsWith("execute") ? session.run(given != null ? given : orEmpty(prepared), Set.of(), proceed) : proceed.call();
+        default -> name.startsWith("execute") ? session.run(given != null ? given : orEmpty(prepared), Set.of(), proceed)
+            : proceed.call();
       };
     });
   }
