@@ -28,7 +28,7 @@ type look struct {
 
 // primaryName selects a look's primary.
 const primaryName = `SELECT CASE WHEN pg_is_in_recovery() THEN '' ELSE concat_ws(' ',
-	extract(epoch FROM pg_postmaster_start_time()), current_database(), 'rove.outbox'::regclass::oid) END`
+	extract(epoch FROM pg_postmaster_start_time()), current_database(), to_regclass('rove.outbox')::oid) END`
 
 // date is due for the rows of a step. Its latest query is whole if it has asked for all rows that are not under way.
 func (s *sightings) date(rows []row, latest look, whole bool) {
