@@ -78,7 +78,7 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 
 	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "after-read-only", "copy-in-a-transaction",
 		"started-and-committed", "started-and-rolled-back", "started-and-switched", "after-a-refused-rollback",
-		"added-to-a-batch", "added-as-text", "after-a-setting", "between-texts", "isolated", "isolated-in-a-batch"}
+		"added-to-a-batch", "added-as-text", "after-a-setting", "between-texts", "inserted-row", "isolated", "isolated-in-a-batch"}
 	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed", "released-after-a-switch", "released-after-a-refused-commit"}
 	strangers := []string{"stranger", "stranger-after-unwrap"}
 	run(paid, unpaid, strangers, []string{"pooled", "unwrapped", "left-open"})

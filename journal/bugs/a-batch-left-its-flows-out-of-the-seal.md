@@ -6,7 +6,7 @@
 
 **Cause.** The wrapper saw only the flow that executed a statement, and judged a text by its first word. A batch had no text.
 
-**Fix.** A statement keeps the flows and texts of its batch, which join the transaction in which that runs. A text that begins with a set-up gets its entry afterwards, if it has more statements and leaves the transaction open. Comments are skipped, and `BEGIN` counts under auto-commit.
+**Fix.** A statement keeps the flows and texts of its batch, which join the transaction in which that runs. A text that begins with a set-up gets its entry afterwards, if it has more statements and leaves the transaction open. Comments are skipped, and `BEGIN` counts under auto-commit. A row that is changed through a result set had the same fault, and includes its flow too.
 
 **Cost.** A transaction that SQL begins under auto-commit now has an entry too, which is one round trip.
 

@@ -2,6 +2,9 @@ package rove.client;
 
 import java.lang.reflect.Method;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +48,7 @@ final class JdbcWrapper {
     return Proxies.around(type, base, (method, args, proceed) -> {
       String name = method.getName();
       String given = !args.isEmpty() && args.get(0) instanceof String sql ? sql : null;
-      return switch (name) {
+      Object result = switch (name) {
         case "getConnection" -> connection;
         case "addBatch" -> batch.add(given, proceed);
         case "clearBatch" -> batch.clear(proceed);
@@ -53,6 +56,16 @@ final class JdbcWrapper {
         default -> name.startsWith("execute") ? session.run(given != null ? given : orEmpty(prepared), Set.of(), proceed)
             : proceed.call();
       };
+      return result instanceof ResultSet rows ? watched(rows, (Statement) base) : result;
+    });
+  }
+
+  /** A flow that changes a row through its result set uses the transaction too. */
+  private ResultSet watched(ResultSet rows, Statement of) throws SQLException {
+    if (of.getResultSetConcurrency() != ResultSet.CONCUR_UPDATABLE) return rows;
+    return Proxies.around(ResultSet.class, rows, (method, args, proceed) -> switch (method.getName()) {
+      case "insertRow", "updateRow", "deleteRow" -> session.run("", Set.of(), proceed);
+      default -> proceed.call();
     });
   }
 

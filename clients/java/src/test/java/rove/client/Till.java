@@ -111,7 +111,7 @@ final class Till {
     switch (parcel) {
       case "left-open" -> payAndLeaveOpen(parcel);
       case "prepared-batch" -> payInABatch(db, parcel);
-      case "added-to-a-batch", "added-as-text", "after-a-setting", "between-texts" -> payInAMessage(db, parcel);
+      case "added-to-a-batch", "added-as-text", "after-a-setting", "between-texts", "inserted-row" -> payInAMessage(db, parcel);
       case "isolated", "isolated-in-a-batch" -> payIsolated(db, parcel);
       case "copy-in-a-transaction" -> copy(db, parcel);
       case "prepared-early", "prepared-early-and-unwrapped" -> payEarly(parcel);
@@ -175,6 +175,13 @@ final class Till {
     consumer.run(() -> Database.execute(db, db.getAutoCommit() ? "BEGIN" : "SET LOCAL lock_timeout = '1min'"));
     switch (parcel) {
       case "added-to-a-batch" -> ((PreparedStatement) batch).addBatch();
+      case "inserted-row" -> {
+        ResultSet rows = consumer.call(() -> db.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)
+            .executeQuery("SELECT * FROM payments"));
+        rows.moveToInsertRow();
+        rows.updateString("parcel", parcel);
+        rows.insertRow();
+      }
       case "added-as-text" -> batch.addBatch(insert);
       case "after-a-setting" -> Database.execute(db, "SET LOCAL lock_timeout = '1min'; " + insert);
       default -> Database.execute(db, insert);
