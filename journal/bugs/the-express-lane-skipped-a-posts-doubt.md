@@ -8,4 +8,6 @@
 
 **Fix.** A `posting` is read from each head, and both ways in date and qualify a body by it. The lane's detour hands its `posting` on. The lane now takes a post only if its age can be read. A post with an age costs it a look at the process's stalls, and one over TLS also a `getsockopt`.
 
-**Tests.** `httpapi/ways_in_test.go` runs each case by both ways in. All four failed in the lane before.
+**A wrong first fix.** It charged every post in the lane with any stall that had ended within a second, as net/http's are, for a handshake or a proxy's queue. A tester of the fix then saw 40 of 40 timely answers of `rove emit` become `overdue` after a pause of 1.5 s. A post that is alone on a kept connection is dated exactly by the kernel, so now only pipelined posts, and those whose sender has closed, get an allowance there.
+
+**Tests.** `httpapi/ways_in_test.go` runs each case by both ways in. Each failed in the lane without its fix.

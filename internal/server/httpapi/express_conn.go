@@ -43,6 +43,8 @@ type expressConn struct {
 	tls  *tls.ConnectionState
 	// posting is that of its latest request. It belongs to the poller's goroutine.
 	posting posting
+	// early says that the next request came before the last was answered. It belongs to that goroutine too.
+	early bool
 
 	mu        sync.Mutex
 	stage     expressStage
@@ -84,11 +86,14 @@ func (c *expressConn) Data(unused []byte) (used int, err error) {
 		n, body, err = c.read(unused[used:])
 		used, more = used+n, body != nil
 		if more {
+			c.early = used < len(unused)
+			c.posting.alone = c.posting.alone && !c.early
 			c.post(body.Bytes)
 			body.Free()
 		}
 	}
 	if errors.Is(err, errEarly) {
+		c.early = true
 		c.conn.Pause()
 		return used, nil
 	}
@@ -116,6 +121,7 @@ func (c *expressConn) read(data []byte) (used int, body *ingest.Buffer, err erro
 		}
 		used, r.RemoteAddr, r.TLS = used+headBytes, c.from, c.tls
 		c.begin(r, c.conn.Arrived)
+		c.posting.alone = !c.early
 	case receiving:
 	default:
 		c.paused = true

@@ -16,6 +16,8 @@ type posting struct {
 	ordered, secure bool
 	// began is when its head had arrived, if it has an age or comes over TLS. The body's last byte may have to wait until this node reads.
 	began time.Time
+	// alone says that it was the only post on a kept connection, so that the kernel has dated it, and no stall has held it up unseen.
+	alone bool
 }
 
 // postingOf reads a request's head. arrived says when that came.
@@ -49,7 +51,10 @@ func (s *Server) qualify(t *posting, from *connection, p *ingest.Body, arrived t
 // allowForWait makes a body's triggers count from the earliest time at which it may have been waiting for this node.
 // If that is long before it seems to have come, it asks for another try, unless that would make a body with no age much younger.
 func (s *Server) allowForWait(t *posting, from *connection, p *ingest.Body, arrived time.Time) error {
-	uncertainty := s.stalls.before(t.began)
+	var uncertainty time.Duration
+	if !t.alone {
+		uncertainty = s.stalls.before(t.began)
+	}
 	if t.secure { // a close is data there, and the post may have come at any time since this node last wrote
 		uncertainty = max(uncertainty, from.silenceBeforeClose())
 	}

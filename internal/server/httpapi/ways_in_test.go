@@ -57,12 +57,34 @@ func TestASlowBodyAgesByEitherWayIn(t *testing.T) {
 	})
 }
 
-func TestAPostThatMayHaveWaitedThroughAPauseIsSentAgainByEitherWayIn(t *testing.T) {
+// pauseLately has the server believe that it has been paused for 7 s.
+func pauseLately(s *Server) {
+	now := time.Now()
+	s.stalls.life.Store(&life{sign: now, stalls: []stall{{now.Add(-7 * time.Second), now.Add(time.Minute)}}})
+}
+
+// The kernel dates only a connection's last data.
+func TestPipelinedPostsThatMayHaveWaitedThroughAPauseAreSentAgainByEitherWayIn(t *testing.T) {
 	inBothWays(t, func(c *caller, s *Server) {
-		now := time.Now()
-		s.stalls.life.Store(&life{sign: now, stalls: []stall{{now.Add(-7 * time.Second), now.Add(time.Minute)}}})
-		c.write(rawPost(line("P", "paid"), "Rove-Age: 0.01\r\n"))
-		c.contains(c.answer(), "can't tell how long the body has waited")
+		pauseLately(s)
+		c.write(strings.Repeat(rawPost(line("P", "paid"), "Rove-Age: 0.01\r\n"), 2))
+		for range 2 {
+			c.contains(c.answer(), "can't tell how long the body has waited")
+		}
+	})
+}
+
+func TestAPostThatIsAloneInTheLaneIsNotDatedBeforeAPause(t *testing.T) {
+	t.Parallel()
+	c := startExpress(t, (*httptest.Server).Start, time.Minute)
+	c.join()
+	pauseLately(c.http.Config.Handler.(*expressLane).server)
+	c.write(rawPost(line("P", "paid"), "Rove-Age: 0.01\r\n"))
+	c.contains(c.answer(), `{"acked":1}`)
+	c.locked(func() {
+		if c.earlier > 0 {
+			c.Errorf("it counts as %v older than it is", c.earlier)
+		}
 	})
 }
 
