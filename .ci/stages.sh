@@ -157,6 +157,13 @@ stage_connect() {
 	go test "${all_tests[@]}" ./examples/checkout
 }
 
+# Other stages run the PostgreSQL source on the machine's server. This is the newest, which runs as nobody and so can't live under $HOME.
+stage_postgres() {
+	local server=${TMPDIR:-/tmp}/rove-ci-postgresql-18
+	[ -x "$server/bin/initdb" ] || micromamba create -q -y -p "$server" -c conda-forge postgresql=18
+	ROVE_POSTGRES_BIN=$server/bin on_real_nodes ./internal/tools/connect/postgres
+}
+
 # The Helm chart on a real control plane. Its pods run as processes under chroot, which needs root.
 stage_kubernetes() {
 	export ROVE_KUBERNETES=$tools/kubernetes/bin
