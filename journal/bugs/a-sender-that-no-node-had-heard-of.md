@@ -18,7 +18,7 @@ The oracle took every sender for known, which holds only while some node is up. 
 
 To let no doubt settle after any outage was weighed and rejected. It would cost verdicts at each restart, and a process can also be cut off from its start in a calm cluster.
 
-**Test.** `TestOnlyASenderThatHasReachedANodeIsMissedAfterAnOutage` has both sides of that line.
+**Test.** `TestASenderThatDiesDuringAnOutageIsMissed` has both sides of that line. It first required that doubt settles without the sender that had reached no node, and now marks that as an open bug.
 
 ## A lost disk ended the wait for its senders
 

@@ -359,35 +359,39 @@ func TestASenderThatDiesIsReportedThoughNothingIsInDoubt(t *testing.T) {
 	}
 }
 
-// Both die with an event while every node is down. Nothing shows that the one which began in that time has ever run.
-func TestOnlyASenderThatHasReachedANodeIsMissedAfterAnOutage(t *testing.T) {
+// It dies with an event while every node is down. If it began in that time, it has never reached one.
+func TestASenderThatDiesDuringAnOutageIsMissed(t *testing.T) {
 	t.Parallel()
-	for beganBefore, want := range map[bool]cluster.Hearing{true: cluster.NeverHeard, false: cluster.AllHeard} {
-		t.Run(fmt.Sprint("it began before: ", beganBefore), func(t *testing.T) {
-			s := raceStage(t)
-			var sender *Sender
-			if beganBefore {
-				sender = s.NewSender("shop.1", s.witness)
-			}
-			s.Run(time.Second)
-			for _, n := range s.Nodes {
-				n.PowerOff()
-			}
-			if s.Run(time.Second); !beganBefore {
-				sender = s.NewSender("shop.1", s.AnyReady())
-			}
-			sender.Emit(causeEvent)
-			s.Run(time.Second)
-			sender.Kill()
-			for _, n := range s.Nodes {
-				n.Start()
-			}
-			s.await(time.Minute, "the cluster is healthy", s.Healthy)
-			if s.wantHearing(want, Timeouts.Pending+5*time.Second); (sender.knownAt != never) != beganBefore {
-				t.Errorf("it first reached a node at %v", sender.knownAt)
-			}
-		})
-	}
+	knownOnlyWith(t, "all are heard", func(t *testing.T, beganInIt bool) error {
+		s := raceStage(t)
+		var sender *Sender
+		if !beganInIt {
+			sender = s.NewSender("shop.1", s.witness)
+		}
+		s.Run(time.Second)
+		for _, n := range s.Nodes {
+			n.PowerOff()
+		}
+		if s.Run(time.Second); beganInIt {
+			sender = s.NewSender("shop.1", s.AnyReady())
+		}
+		sender.Emit(causeEvent)
+		s.Run(time.Second)
+		sender.Kill()
+		for _, n := range s.Nodes {
+			n.Start()
+		}
+		s.await(time.Minute, "the cluster is healthy", s.Healthy)
+		if (sender.knownAt == never) != beganInIt {
+			t.Errorf("it first reached a node at %v", sender.knownAt)
+		}
+		a, limit := s.askAll(s.home, func(*asking) {}), Timeouts.Pending+5*time.Second
+		if s.RunUntil(limit, func() bool { return a.hearing != cluster.Unheard }); a.hearing == cluster.AllHeard {
+			return errors.New("all are heard, so doubt settles without its event")
+		}
+		s.awaitHearing(a, cluster.NeverHeard, 0)
+		return nil
+	})
 }
 
 // Each lives for less than a round, and none ever answers a roll.

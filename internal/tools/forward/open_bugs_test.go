@@ -1,0 +1,139 @@
+package forward
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/verify/known"
+)
+
+// watchedAlert is one violation, its node, and an Alertmanager that notes whether the violation's alert fires.
+type watchedAlert struct {
+	t       *testing.T
+	node    markedNode
+	cluster *apiclient.Client
+	url     string
+	path    string
+	fires   atomic.Bool
+	// stop, if set, is called between the next post's arrival and its answer.
+	stop atomic.Pointer[context.CancelFunc]
+}
+
+func watchAlert(t *testing.T) *watchedAlert {
+	t.Helper()
+	w, v := &watchedAlert{t: t, path: filepath.Join(t.TempDir(), "firing")}, violation(0)
+	v.UnixMilli = time.Now().Add(-time.Minute).UnixMilli()
+	w.node.mark.Store(v)
+	node, receiver := httptest.NewServer(&w.node), httptest.NewServer(w)
+	t.Cleanup(node.Close)
+	t.Cleanup(receiver.Close)
+	cluster, err := apiclient.New(apiclient.Config{URLs: []string{node.URL}})
+	must(t, err)
+	w.cluster, w.url = cluster, receiver.URL
+	return w
+}
+
+func (w *watchedAlert) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	var alerts []alert
+	if err := json.NewDecoder(r.Body).Decode(&alerts); err != nil {
+		w.t.Error(err)
+	}
+	for _, a := range alerts {
+		if a.Labels[idLabel] == w.node.mark.Load().ID() {
+			w.fires.Store(a.Annotations[resolvedAnnotation] == "")
+		}
+	}
+	if stop := w.stop.Swap(nil); stop != nil {
+		(*stop)()
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// start is a new process of the forwarder.
+func (w *watchedAlert) start() *alertmanager {
+	w.t.Helper()
+	receiver, err := NewAlertmanager(w.url, "", "https://rove.example/", time.Hour)
+	must(w.t, err)
+	must(w.t, receiver.(forgetful).KeepIn(w.path))
+	return receiver.(*alertmanager)
+}
+
+func (w *watchedAlert) deliver(ctx context.Context, a *alertmanager) error {
+	return a.Deliver(ctx, []verdict.Verdict{*w.node.mark.Load()})
+}
+
+// resolve reports whether the alert outlasts its verdict's resolution. The forwarder is also given the verdict again, as by a cursor from before it.
+func (w *watchedAlert) resolve(a *alertmanager) error {
+	w.t.Helper()
+	if !w.fires.Load() {
+		w.t.Fatal("the alert was not raised")
+	}
+	w.node.resolve("fixed", "", time.Now())
+	must(w.t, w.deliver(w.t.Context(), a))
+	if must(w.t, a.EndResolved(w.t.Context(), w.cluster)); w.fires.Load() {
+		return errors.New("the resolved alert still fires")
+	}
+	return nil
+}
+
+// endsOnlyWithout requires that an alert which raise has sent ends with no trouble, and expects that it fires on after it.
+func endsOnlyWithout(t *testing.T, raise func(w *watchedAlert, trouble bool) *alertmanager) {
+	t.Helper()
+	calm, troubled := watchAlert(t), watchAlert(t)
+	must(t, calm.resolve(raise(calm, false)))
+	known.Bug(t, troubled.resolve(raise(troubled, true)), "still fires")
+}
+
+func TestAnAlertThatWasUnderWayAtAStopEndsWithItsResolution(t *testing.T) {
+	t.Parallel()
+	endsOnlyWithout(t, func(w *watchedAlert, stops bool) *alertmanager {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		if stops {
+			w.stop.Store(&stop)
+		}
+		if err := w.deliver(ctx, w.start()); (err != nil) != stops {
+			t.Fatalf("the delivery ended with %v", err)
+		}
+		return w.start()
+	})
+}
+
+// A few large alerts stand in for 60,000 ordinary ones.
+func TestAnAlertEndsWithItsResolutionAfterAFloodOfOthers(t *testing.T) {
+	t.Parallel()
+	endsOnlyWithout(t, func(w *watchedAlert, floods bool) *alertmanager {
+		a := w.start()
+		must(t, w.deliver(t.Context(), a))
+		text := fmt.Appendf(nil, "%q", strings.Repeat("x", 1<<20))
+		for i := 0; floods && i < maxFiringBytes>>20; i++ {
+			a.firing.keep(raised{RawMessage: text, endsAt: time.Now().Add(time.Hour), id: fmt.Sprint(i)})
+		}
+		return a
+	})
+}
+
+// The alerts of 5a0151f3 lack their verdict's time.
+func TestAnAlertOfAnEarlierReleaseEndsWithItsResolution(t *testing.T) {
+	t.Parallel()
+	endsOnlyWithout(t, func(w *watchedAlert, earlier bool) *alertmanager {
+		a, now := w.start(), time.Now()
+		sent := a.alertOf(w.node.mark.Load(), now, now.Add(time.Hour))
+		if earlier {
+			delete(sent.Annotations, timeAnnotation)
+		}
+		must(t, a.raise(t.Context(), sent))
+		return w.start()
+	})
+}

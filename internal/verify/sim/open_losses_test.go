@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// A sender has had both events for a while, and the answer was emitted late.
+func TestALateAnswerDoesNotPassInABacklogThatIsOlderThanTheCluster(t *testing.T) {
+	t.Parallel()
+	knownOnlyWith(t, "the late answer has passed", func(t *testing.T, older bool) error {
+		s, ask, answer := raceStage(t), askEvent, answerEvent
+		if ask.Age, answer.Age = 3*raceWithin, raceWithin; older {
+			ask.Age, answer.Age = 2*time.Hour, time.Hour
+		}
+		s.ack(s.home, ask, answer)
+		return s.lateAnswerPassed()
+	})
+}
+
+func TestAKeyWithADropIsMarkedThoughARestoreLosesItsFilter(t *testing.T) {
+	t.Parallel()
+	knownOnlyWith(t, "k is live", func(t *testing.T, backupIsOlder bool) error {
+		s := newStage(t, 3, 1)
+		backup := s.snapshots()
+		if s.addDrops("k"); !backupIsOlder {
+			backup = s.snapshots()
+		}
+		s.restartAll(backup, true)
+		(&Workload{world: s.World}).stopMarking()
+		s.ack(s.home, ev("k", "a", "s", 1))
+		return s.unmarked("k")
+	})
+}
+
+// The home logs the answer while it reaches nobody, and never comes back.
+func TestSalvagePrintsNoPassThatWasNeverCommitted(t *testing.T) {
+	t.Parallel()
+	knownOnlyWith(t, "its disk has satisfied", func(t *testing.T, answered bool) error {
+		s := raceStage(t)
+		s.ack(s.home, askEvent)
+		s.Run(500 * ms)
+		if s.home.Cut(true, true); answered {
+			s.submit(s.home, answerEvent)
+		}
+		s.Run(200 * ms)
+		s.home.Kill()
+		s.Run(raceWithin + promisedLateness)
+		s.wantVerdicts("k answered inconclusive overdue")
+		if slices.ContainsFunc(s.home.Salvage(), func(v verdict.Verdict) bool { return v.Outcome == verdict.Satisfied }) {
+			return errors.New("the cluster has published overdue, and its disk has satisfied")
+		}
+		return nil
+	})
+}
+
+// The reader must get the live cluster's verdicts, or be told that its cursor is of no use.
+func TestACursorFromATrialRestoreIsAnsweredAtTheLiveCluster(t *testing.T) {
+	t.Parallel()
+	knownOnlyWith(t, "is still unavailable", func(t *testing.T, fromTrial bool) error {
+		s := newStage(t, 3, 1)
+		s.violate("old", 1)
+		backup := map[*Node]Image{}
+		for i, image := range s.snapshots() { // a stop would begin a new history in the live cluster too
+			backup[s.Nodes[i]] = image
+		}
+		copies, reader, first := s.startCopies(backup), s.NewReader(violations, false), s.home
+		if fromTrial {
+			first = copies[0]
+		}
+		readAt := func(n *Node) (ended error) {
+			for until := s.Now + time.Minute; s.Now < until; s.Run(time.Second) {
+				reader.Connect(n)
+				s.await(2*clientTimeout, "a read ends", func() bool { return reader.Ended != nil })
+				if !errors.Is(reader.Ended, request.ErrUnavailable) {
+					break
+				}
+			}
+			return reader.Ended
+		}
+		s.await(time.Minute, "the copies serve", copies[0].Ready)
+		s.Run(markWithin)
+		if err := readAt(first); !errors.Is(err, io.EOF) {
+			t.Fatalf("the first read ends with %v", err)
+		}
+		for _, n := range copies {
+			n.PowerOff()
+		}
+		if errors.Is(readAt(s.home), request.ErrUnavailable) {
+			return errors.New("after a minute, the healthy cluster is still unavailable to it")
+		}
+		return nil
+	})
+}
+
+// Only one machine has failed, and the other returns at once with its whole disk.
+func TestEventsAreTakenThoughANodeDiesDuringAnothersPlannedRestart(t *testing.T) {
+	t.Parallel()
+	knownOnlyWith(t, "no event is acknowledged", func(t *testing.T, during bool) error {
+		s := newStage(t, 3, 1)
+		s.ack(s.home, ev("k", "a", "s", 1))
+		if s.stopForRestart(s.backup); during {
+			s.witness.Kill()
+		}
+		if s.backup.Start(); !during {
+			s.await(time.Minute, "the cluster is whole", s.Healthy)
+			s.Run(3 * time.Second)
+			s.witness.Kill()
+		}
+		if !s.RunUntil(time.Minute, s.insist([]*Node{s.home}, ev("k", "b", "s", 2))) {
+			return errors.New("no event is acknowledged for a minute")
+		}
+		return nil
+	})
+}
+
+// Other keys get one event a second, and none is the missing cause.
+func TestATrickleOfOldEventsDelaysNoOtherKeysTimeout(t *testing.T) {
+	t.Parallel()
+	knownOnlyWith(t, "late by", func(t *testing.T, old bool) error {
+		timeouts := Timeouts
+		timeouts.Pending = 3 * time.Second
+		s := racing(stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: timeouts})))
+		s.Run(time.Minute)
+		reader, due := s.follow(s.home), s.Now+timeouts.Pending
+		s.ack(s.home, effectEvent)
+		for i := 0; i < 60 && len(reader.Verdicts) == 0; i++ {
+			e := ev(fmt.Sprint(i), "x", "s", 1)
+			if old {
+				e.Age = 10 * time.Second
+			}
+			s.ack(s.witness, e)
+			s.RunUntil(time.Second, func() bool { return len(reader.Verdicts) > 0 })
+		}
+		if late := s.Now - due; late > promisedLateness {
+			return fmt.Errorf("the timeout is late by %v", late)
+		}
+		s.wantVerdicts("k * inconclusive missing_event")
+		return nil
+	})
+}
