@@ -11,6 +11,8 @@ Testers found ten ways to fall between them, and each gave a false violation or 
 | One function gives them up: the span, a round, the notice, and only then the name | `watermark/giveup.go` |
 | New names go to this disk and to two heirs' at once | `watermark/deposits.go`, `keeping.go` |
 | A new process asks for its deposit, and has heard nobody until then | `watermark/reclaim.go` |
+| The end of a store that may return has a date, and [all nodes hear of it](bugs/a-finished-agent-was-revived.md) | `watermark/finished.go` |
+| A former heir [drops its copy](bugs/one-loss-got-two-verdicts.md) | `watermark/dismissal.go` |
 | Any node may repeat a notice, and a loss still gets one verdict | `core/vanished.go` |
 
 ## Options

@@ -12,6 +12,7 @@ import (
 
 // A machine takes its node's disk along with its rings, so each node deposits its roster with its heirs.
 // A new name goes at once, and its stream is welcomed when this disk and an heir's have it. All else waits for the next whole roster.
+// That goes at once too when the heirs change, when a sender that may return has finished, and when the node stops.
 
 const (
 	// A whole roster is sent after depositEvery if it has changed, and otherwise after renewEvery.
@@ -25,6 +26,7 @@ type change struct {
 	incarnation, version uint64
 	whole                bool
 	lost                 []cluster.Span // a whole one has those of its excused senders
+	ended                ends           // and the ends that its node has yet to tell
 	entries              []entry
 }
 
@@ -33,7 +35,7 @@ func (c *change) appendHead(b []byte) []byte {
 }
 
 func (c *change) append(b []byte) []byte {
-	return appendEntries(appendSpans(c.appendHead(b), c.lost), c.entries)
+	return appendEntries(appendMap(appendSpans(c.appendHead(b), c.lost), c.ended, appendDigestTime), c.entries)
 }
 
 func readHead(in *codec.Reader) change {
@@ -42,7 +44,7 @@ func readHead(in *codec.Reader) change {
 
 func readChange(in *codec.Reader) change {
 	c := readHead(in)
-	c.lost, c.entries = readSpans(in), readEntries(in)
+	c.lost, c.ended, c.entries = readSpans(in), readEnds(in), readEntries(in)
 	return c
 }
 
@@ -59,12 +61,19 @@ type deposits struct {
 	names       sending // the last new names
 
 	heirs    []heir
+	former   []formerHeir
 	chosenAt time.Duration
 	chosenIn *cluster.View
 	whole    sending
 	edits    uint64 // the roster's, when that was sent
+	current  uint64 // the version of the first one that had those
 	empty    bool   // it had no names
+	urgent   uint64 // a whole roster of this version or a later one can't wait
+	stopping bool
 }
+
+// hurry has the next whole roster go at once.
+func (d *deposits) hurry() { d.urgent = d.version + 1 }
 
 type sending struct {
 	version uint64
@@ -75,7 +84,7 @@ type heir struct {
 	id          cluster.NodeID
 	incarnation uint64
 	counts      bool   // its disk does not fail with this one's, or no other's would do better
-	has         uint64 // the version of the last whole roster that reached it
+	has         uint64 // the version of the last whole roster that is on its disk
 }
 
 // greeting is a stream whose acknowledgements wait for its name to be safe.
@@ -118,10 +127,19 @@ func (n *Node) welcome() {
 // Deposited reports whether all names are on other disks too.
 func (n *Node) Deposited() bool { return len(n.deposits.fresh) == 0 }
 
-// Bequeathed is Deposited for a node that is about to stop. That includes the senders of the nodes whose heir it is.
+// Bequeathed reports whether a node that is about to stop has its roster on the disk of an heir that stays.
+// That includes the senders of the nodes whose heir it is. It gives no receipt from now on, since it could not pass a later deposit on.
 func (n *Node) Bequeathed(m Moment) bool {
-	n.reviewDeposits(m)
-	return n.Deposited()
+	d := &n.deposits
+	if n.reviewDeposits(m); m.View.Format < cluster.SeventhFormat {
+		return n.Deposited()
+	}
+	if !d.stopping {
+		d.stopping = true
+		d.hurry()
+	}
+	n.deposit(m)
+	return n.Deposited() && (len(d.heirs) == 0 || slices.ContainsFunc(d.heirs, func(h heir) bool { return h.counts && h.has >= d.urgent }))
 }
 
 // deposit is due in each tick. A node that has never had a sender sends nothing.
@@ -137,10 +155,13 @@ func (n *Node) deposit(m Moment) {
 	if since := m.Now - d.names.at; len(d.fresh) > 0 && since >= pace*time.Millisecond && (d.listed > d.names.version || since >= repeatNamesAfter) {
 		n.depositNames(m, self)
 	}
-	lacks := slices.ContainsFunc(d.heirs, func(h heir) bool { return h.has < d.whole.version })
-	if since := m.Now - d.whole.at; since >= depositEvery && (lacks || d.edits != n.roster.edits || since >= renewEvery && !d.empty) {
+	lacks := slices.ContainsFunc(d.heirs, func(h heir) bool { return h.has < d.current })
+	since := m.Now - d.whole.at
+	if d.urgent > d.whole.version && since >= wholePace(len(n.roster.byDigest)) ||
+		since >= depositEvery && (lacks || d.edits != n.roster.edits || since >= renewEvery && !d.empty) {
 		n.depositWhole(m, self)
 	}
+	n.dismissFormerHeirs(m, self)
 }
 
 func (n *Node) chooseHeirs(m Moment, self *cluster.Node) {
@@ -153,6 +174,9 @@ func (n *Node) chooseHeirs(m Moment, self *cluster.Node) {
 			h.has = former[i].has
 		}
 		d.heirs = append(d.heirs, h)
+	}
+	if !slices.Equal(d.heirs, former) {
+		d.replaceHeirs(former, m.Now)
 	}
 }
 
@@ -173,7 +197,10 @@ func (n *Node) depositNames(m Moment, self *cluster.Node) {
 func (n *Node) depositWhole(m Moment, self *cluster.Node) {
 	d := &n.deposits
 	d.version++
-	c := change{incarnation: self.Incarnation, version: d.version, whole: true, lost: n.hearing.lost, entries: n.entriesOf(n.roster.senders, m.View)}
+	c := change{incarnation: self.Incarnation, version: d.version, whole: true, lost: n.hearing.lost, ended: n.roster.finished.untold, entries: n.entriesOf(n.roster.senders, m.View)}
+	if d.edits != n.roster.edits || d.urgent > d.whole.version {
+		d.current = c.version
+	}
 	d.whole, d.edits, d.empty = sending{c.version, m.Now}, n.roster.edits, len(c.entries) == 0
 	message := c.append(begin(depositing))
 	for _, h := range d.heirs {
@@ -183,7 +210,7 @@ func (n *Node) depositWhole(m Moment, self *cluster.Node) {
 	}
 }
 
-// sendReceipt says that a whole roster has come, or that new names are on the disk.
+// sendReceipt says that a change is on the disk.
 func (n *Node) sendReceipt(to cluster.NodeID, c *change) { n.Send(to, c.appendHead(begin(receipt))) }
 
 func (n *Node) receiveReceipt(m Moment, from cluster.NodeID, in *codec.Reader) {

@@ -15,6 +15,7 @@ type entry struct {
 	heard time.Duration
 	// seen is when it last showed life, or 0 if it was in touch. It then lasted as long as its node.
 	seen    time.Duration
+	opened  time.Duration // as in sender
 	excused bool
 	version uint64 // of the message that brought it, if it is held for another node
 }
@@ -22,13 +23,13 @@ type entry struct {
 func appendEntries(b []byte, entries []entry) []byte {
 	return codec.AppendList(b, entries, func(b []byte, e entry) []byte {
 		b = peerproto.AppendTime(peerproto.AppendTime(codec.Bytes(b, e.name), e.heard), e.seen)
-		return codec.Uint(codec.Bool(b, e.excused), e.version)
+		return codec.Uint(codec.Bool(peerproto.AppendTime(b, e.opened), e.excused), e.version)
 	})
 }
 
 func readEntries(in *codec.Reader) []entry {
 	return codec.ReadList(in, func(in *codec.Reader) entry {
-		return entry{name: in.Text(), heard: peerproto.ReadTime(in), seen: peerproto.ReadTime(in), excused: in.Bool(), version: in.Uint()}
+		return entry{name: in.Text(), heard: peerproto.ReadTime(in), seen: peerproto.ReadTime(in), opened: peerproto.ReadTime(in), excused: in.Bool(), version: in.Uint()}
 	})
 }
 
@@ -48,9 +49,9 @@ func (n *Node) entriesOf(senders []*sender, view *cluster.View) []entry {
 		if s.name == "" || s.gone {
 			continue
 		}
-		e := entry{name: s.name, heard: n.unheardSince(s, view), excused: s.excused}
+		e := entry{name: s.name, heard: n.unheardSince(s, view), opened: s.opened, excused: s.excused}
 		if s.excused || len(s.lines) == 0 {
-			e.seen = max(s.seen, 1)
+			e.seen = max(s.lived, 1)
 		}
 		entries = append(entries, e)
 	}
@@ -63,7 +64,7 @@ func (n *Node) inherit(m Moment, entries []entry, lastAlive time.Duration, heirO
 	r := &n.roster
 	for _, e := range entries {
 		digest, seen := keyDigest(e.name), cmp.Or(e.seen, lastAlive)
-		if r.finished.has(digest) {
+		if r.finished.covers(digest, e.opened) {
 			continue
 		}
 		s := r.byDigest[digest]
@@ -77,10 +78,10 @@ func (n *Node) inherit(m Moment, entries []entry, lastAlive time.Duration, heirO
 		case e.excused:
 		case !s.excused:
 			s.heard = min(s.heard, e.heard)
-		case s.givenUpAt == 0 || seen > s.seen:
+		case s.givenUpAt == 0 || seen > s.lived:
 			s.heard, s.excused, s.givenUpAt, s.calm = e.heard, false, 0, n.standing.hearing
 		}
-		s.seen, s.vouchedAt = max(s.seen, seen), m.Now
+		s.seen, s.lived, s.opened, s.vouchedAt = max(s.seen, seen), max(s.lived, seen), max(s.opened, e.opened), m.Now
 		n.list(s)
 	}
 }

@@ -10,11 +10,15 @@ import (
 
 // A node that stops on plan turns senders away in its last moments, so its silence holds all keys for limits.DeadlineGrace.
 // Its heirs spare the others that wait: they repeat its last word, which names only the keys that it has refused.
+// Those keep their limits.RefusedLease, of which its next process knows nothing.
 
 // Farewell is due once this node refuses no more events, since no sender can reach it.
 func (n *Node) Farewell(m Moment) {
 	if m.View.Format < cluster.SixthFormat {
 		return
+	}
+	if m.View.Format >= cluster.SeventhFormat { // a sender may have finished since Bequeathed
+		n.deposit(m)
 	}
 	w := newWord(m.Now, m.View)
 	w.nodes = []cluster.NodeID{m.Self}
@@ -37,13 +41,16 @@ func (r *rounds) keepLastWord(from cluster.NodeID, w *Word) {
 	r.lastWords[from] = w
 }
 
-// repeatLastWords adds them to this node's own, unless their nodes work again.
+// repeatLastWords adds them to this node's own. One stands for its node while that is awaited, and then only holds what it names.
 func (r *rounds) repeatLastWords(w *Word, m Moment) {
 	for _, id := range slices.Sorted(maps.Keys(r.lastWords)) {
-		if last := r.lastWords[id]; m.Now-last.round > limits.DeadlineGrace {
+		switch last := r.lastWords[id]; {
+		case m.Now-last.round > limits.RefusedLease:
 			delete(r.lastWords, id)
-		} else if !m.View.Node(id).Working() {
+		case m.Now-last.round <= limits.DeadlineGrace && !m.View.Node(id).Working():
 			w.merge(last)
+		default:
+			w.mark.merge(&mark{through: never, unread: never, shards: last.shards, keys: last.keys})
 		}
 	}
 }

@@ -23,15 +23,18 @@ type Absence struct {
 	GivenUp bool
 }
 
-// isRing reports whether a sender's store dies with it. The others' names begin with "?".
-func (s *sender) isRing() bool { return s.name != "" && !strings.HasPrefix(s.name, "?") }
+// mayReturn reports whether a name is that of a store which outlives its senders, such as a spool or a database's log.
+func mayReturn(name string) bool { return strings.HasPrefix(name, "?") }
+
+// isRing reports whether a sender's store dies with it.
+func (s *sender) isRing() bool { return s.name != "" && !mayReturn(s.name) }
 
 // outlast is due for each sender with each result. It gives up one that has been silent for the pending timeout.
 func (n *Node) outlast(m Moment, w *Word, s *sender) {
 	r := &n.roster
 	for _, l := range s.lines {
 		if l.stream.Spoke() {
-			n.showsLife(s, m.Now)
+			n.showsLife(s, r.polled, m.Now)
 		}
 	}
 	if !s.owes() {
@@ -54,7 +57,7 @@ func (n *Node) outlast(m Moment, w *Word, s *sender) {
 		n.hearing.lose(n.unheardSince(s, m.View), m.Now, m.View.Timeouts.Pending)
 		s.excused, s.givenUpAt, s.heirOf = true, m.Now, 0
 		r.edits++
-		n.GivenUp(s.name, s.seen)
+		n.GivenUp(s.name, s.lived)
 	case !ended || w.round <= s.givenUpAt+slowRound/2 || !w.has(m.Self):
 	case s.isRing():
 		r.absent = append(r.absent, absent{s, s.seen, true})
@@ -82,7 +85,7 @@ func (n *Node) inquire() {
 		}
 		a.inquired = true
 		r.inquiries++
-		n.Inquire(Absence{Name: a.name, Seen: a.seen, GivenUp: a.givenUp}, func(over bool, err error) {
+		n.Inquire(Absence{Name: a.name, Seen: a.lived, GivenUp: a.givenUp}, func(over bool, err error) {
 			r.inquiries--
 			if a.inquired, a.checked = false, err == nil; over && a.holds() {
 				r.forget(a.sender)

@@ -25,6 +25,7 @@ type roll struct {
 	// missing has the digests of senders that their nodes can't reach, and found those that another node has taken over.
 	// alive has those that another hears, and can't take over until they answer a roll.
 	missing, found, alive []uint64
+	ended                 ends // only in format 7: see finished.go
 	lost                  []cluster.Span
 	proofs                map[uint64]time.Duration // see stores.go
 	view                  uint64                   // the index of one that has every break from before the proofs
@@ -34,6 +35,7 @@ func (r *roll) merge(other *roll) {
 	r.heard, r.wanted = min(r.heard, other.heard), max(r.wanted, other.wanted)
 	r.missing, r.found, r.alive = append(r.missing, other.missing...), append(r.found, other.found...), append(r.alive, other.alive...)
 	r.lost, r.view = withSpans(r.lost, other.lost...), max(r.view, other.view)
+	r.ended.merge(other.ended)
 	for digest, through := range other.proofs {
 		r.prove(digest, through)
 	}
@@ -41,6 +43,7 @@ func (r *roll) merge(other *roll) {
 
 // shorten keeps other names in each round, so that all get their turn.
 func (r *roll) shorten(round time.Duration) {
+	r.ended.shorten()
 	start := uint64(round) * 0x9e3779b97f4a7c15
 	for _, names := range []*[]uint64{&r.missing, &r.found, &r.alive} {
 		slices.SortFunc(*names, func(a, b uint64) int { return cmp.Compare(a-start, b-start) })
@@ -50,7 +53,7 @@ func (r *roll) shorten(round time.Duration) {
 }
 
 func (r *roll) append(b []byte) []byte {
-	if r.heard == 0 && r.wanted == 0 && len(r.missing)+len(r.found)+len(r.alive)+len(r.lost)+len(r.proofs) == 0 {
+	if r.heard == 0 && r.wanted == 0 && len(r.missing)+len(r.found)+len(r.alive)+len(r.lost)+len(r.proofs)+len(r.ended) == 0 {
 		return b
 	}
 	b = peerproto.AppendTime(peerproto.AppendTime(b, r.heard), r.wanted)
@@ -58,7 +61,10 @@ func (r *roll) append(b []byte) []byte {
 	if b = appendMap(b, r.proofs, appendDigestTime); len(r.proofs) > 0 {
 		b = codec.Uint(b, r.view)
 	}
-	return codec.AppendList(b, r.alive, codec.Fixed64)
+	if b = codec.AppendList(b, r.alive, codec.Fixed64); len(r.ended) > 0 {
+		b = appendMap(b, r.ended, appendDigestTime)
+	}
+	return b
 }
 
 func (r *roll) read(in *codec.Reader) {
@@ -72,8 +78,17 @@ func (r *roll) read(in *codec.Reader) {
 		if len(r.proofs) > 0 {
 			r.view = in.Uint()
 		}
-		r.alive = codec.ReadList(in, (*codec.Reader).Fixed64)
+		if r.alive = codec.ReadList(in, (*codec.Reader).Fixed64); in.Len() > 0 {
+			r.ended = readEnds(in)
+		}
 	}
+}
+
+func readEnds(in *codec.Reader) (e ends) {
+	for range in.Count() {
+		e.add(in.Fixed64(), peerproto.ReadTime(in))
+	}
+	return e
 }
 
 func appendSpans(b []byte, spans []cluster.Span) []byte {

@@ -113,10 +113,14 @@ func (n *Node) receiveChange(m Moment, from cluster.NodeID, in *codec.Reader) {
 		return
 	}
 	n.keeping.depositOf(from).take(&c, m.Now)
-	n.hearing.lost = withSpans(n.hearing.lost, c.lost...)
-	if n.keeping.unsaved = true; c.whole {
-		n.sendReceipt(from, &c)
-	} else {
+	n.hearing.lost, n.keeping.unsaved = withSpans(n.hearing.lost, c.lost...), true
+	n.takeEnds(c.ended)
+	n.roster.finished.untold.merge(c.ended) // its node may speak in no further round
+	switch {
+	case n.deposits.stopping:
+	case c.whole:
+		n.keeping.wholes = append(n.keeping.wholes, syncing{from: from, head: change{incarnation: c.incarnation, version: c.version, whole: true}})
+	default:
 		n.saveChange(m, from, &c)
 	}
 }

@@ -52,15 +52,19 @@ type keeping struct {
 	format   uint64
 	savedAt  time.Duration
 	newNames []byte
+	wholes   []syncing // those that the next write of all names will have
 	syncing  []syncing
 }
 
-// syncing is new names that get their receipt once the disk is durable through a position.
+// syncing is a change that gets its receipt once the disk is durable through a position.
 type syncing struct {
 	through disk.Position
 	from    cluster.NodeID // or 0 for this node's own
 	head    change
 }
+
+// wholePace is the least time between two copies of so many names.
+func wholePace(names int) time.Duration { return limits.Tick * time.Duration(names/namesPerTick) }
 
 // save is due at the end of each tick.
 func (n *Node) save(m Moment) {
@@ -70,7 +74,7 @@ func (n *Node) save(m Moment) {
 	}
 	stale := names > 0 && (k.format != m.View.Format || n.hearing.through-k.through > renewEvery)
 	changed := k.unsaved || stale || k.edits != n.roster.edits || !slices.Equal(k.lost, n.hearing.lost)
-	due := m.Now-k.savedAt >= limits.Tick*time.Duration(names/namesPerTick) || len(k.newNames) > maxNewNames
+	due := m.Now-k.savedAt >= wholePace(names) || len(k.newNames) > maxNewNames
 	if !changed || !due || m.View.Format < cluster.SixthFormat {
 		return
 	}
@@ -81,11 +85,14 @@ func (n *Node) save(m Moment) {
 	}
 	b := peerproto.AppendTime(codec.Fixed64(codec.Fixed64(nil, m.View.Cluster), k.displaced), k.emptiedAt)
 	b = appendEntries(appendSpans(b, n.hearing.lost), n.entriesOf(n.roster.senders, m.View))
-	n.Save(AllNames, appendMap(b, k.held, func(b []byte, id cluster.NodeID, d *deposit) []byte {
+	through := n.Save(AllNames, appendMap(b, k.held, func(b []byte, id cluster.NodeID, d *deposit) []byte {
 		b = codec.Uint(codec.Fixed64(codec.Uint(b, id), d.incarnation), d.version)
 		return appendEntries(peerproto.AppendTime(peerproto.AppendTime(b, d.at), d.adoptedAt), d.entries)
 	}))
-	if k.newNames != nil {
+	for _, s := range k.wholes {
+		k.syncing = append(k.syncing, syncing{through, s.from, s.head})
+	}
+	if k.wholes = nil; k.newNames != nil {
 		k.newNames = nil
 		n.Save(NewNames, codec.Fixed64(nil, m.View.Cluster))
 	}

@@ -1,8 +1,8 @@
 package watermark
 
 import (
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
@@ -31,8 +31,10 @@ type sender struct {
 	lines  []line
 	heard  time.Duration // all that it had by then has its answer
 	proved time.Duration // that, for a listed store, with no exemption
-	// seen is when it last showed life, and calm the standing's hearing when it last did so or owed nothing.
+	// seen is when this node last learned of its life, and calm the standing's hearing when it last did so or the sender owed nothing.
 	seen, calm time.Duration
+	lived      time.Duration // a time at which it still ran. That is well before seen, if the sign had waited in a socket.
+	opened     time.Duration // when its latest stream did, if it may return: see finished.go
 	sought     time.Duration // when another node asked for it, or 0
 	vouchedAt  time.Duration // when this node, or one that it has it from, may last have said that it has it
 	excused    bool          // nobody waits for it here, until it shows life again
@@ -68,6 +70,7 @@ type roster struct {
 	// exempt is a time for which a new sender need not answer, since the others have been called or vouched for.
 	exempt   time.Duration
 	shut     time.Duration // the standing's hearing when all nodes last refused streams
+	polled   time.Duration // what the streams have spoken since the last result came after this
 	found    []*sender
 	finished finished
 	edits    uint64 // counts the changes to its entries
@@ -101,6 +104,13 @@ func (r *roster) forget(s *sender) {
 	}
 }
 
+// letGo is for a sender that is safe at another node, or has finished there.
+func (r *roster) letGo(s *sender) {
+	if s.excused = true; len(s.lines) == 0 {
+		r.forget(s)
+	}
+}
+
 // sweep is due before any walk over the senders.
 func (r *roster) sweep() {
 	if r.unswept > 0 {
@@ -108,8 +118,9 @@ func (r *roster) sweep() {
 	}
 }
 
-// showsLife has a sender count again.
-func (n *Node) showsLife(s *sender, now time.Duration) {
+// showsLife has a sender count again, for a sign that it gave after lived.
+func (n *Node) showsLife(s *sender, lived, now time.Duration) {
+	s.lived = max(s.lived, lived)
 	if s.excused {
 		s.excused, s.givenUpAt, s.heard = false, 0, max(s.heard, n.roster.exempt)
 		n.list(s)
@@ -126,11 +137,12 @@ func (n *Node) SenderOpened(name string, stream request.RollStream, now time.Dur
 	if s == nil {
 		s = r.add(name)
 	}
-	if strings.HasPrefix(name, "?") { // a ring that has finished may still reach a node as a repeat, whose drainer need not say so again
+	if mayReturn(name) { // a ring that has finished may still reach a node as a repeat, whose drainer need not say so again
 		r.finished.undo(s.digest)
+		s.opened = now
 	}
 	s.lines, r.byStream[stream] = append(s.lines, line{stream: stream}), s
-	if n.showsLife(s, now); name == "" {
+	if n.showsLife(s, n.ticks.readThrough(now), now); name == "" {
 		return
 	}
 	n.list(s)
@@ -147,7 +159,7 @@ func (n *Node) SenderHeard(stream request.RollStream, number uint64, now time.Du
 	}
 	l := s.lines[slices.IndexFunc(s.lines, func(l line) bool { return l.stream == stream })]
 	through := time.Duration(min(number, uint64(l.called.Milliseconds()))) * time.Millisecond
-	n.showsLife(s, now)
+	n.showsLife(s, n.ticks.readThrough(now), now)
 	for i := range s.lines { // any of them speaks for the whole store
 		s.lines[i].owes = false
 	}
@@ -160,6 +172,9 @@ func (n *Node) SenderHeard(stream request.RollStream, number uint64, now time.Du
 // SenderClosed says that a stream has ended, and whether either end meant it to.
 func (n *Node) SenderClosed(stream request.RollStream, meant bool, now time.Duration) {
 	if s := n.roster.byStream[stream]; s != nil {
+		if !s.excused && !n.isMissing(s) { // or else a timeout may have ended the stream
+			s.lived = max(s.lived, n.ticks.readThrough(now))
+		}
 		delete(n.roster.byStream, stream)
 		s.lines = slices.DeleteFunc(s.lines, func(l line) bool { return l.stream == stream })
 		if s.left, s.calm = meant && s.name == "", n.standing.hearing; !s.excused {
@@ -171,15 +186,6 @@ func (n *Node) SenderClosed(stream request.RollStream, meant bool, now time.Dura
 	}
 }
 
-// SenderFinished says that a store is empty, and gets no more events.
-func (n *Node) SenderFinished(name string, now time.Duration) {
-	r, digest := &n.roster, keyDigest(name)
-	if s := r.byDigest[digest]; s != nil {
-		r.forget(s)
-	}
-	r.finished.add(digest, now)
-}
-
 func (n *Node) isMissing(s *sender) bool {
 	return s.name != "" && (len(s.lines) == 0 || !s.excused && n.standing.hearing-s.calm > missingAfter)
 }
@@ -187,7 +193,7 @@ func (n *Node) isMissing(s *sender) bool {
 // speakForSenders adds this node's roll to its word.
 func (n *Node) speakForSenders(w *Word, m Moment) {
 	r := &n.roster
-	w.roll = roll{heard: min(m.Now, n.reviewDeposits(m)), wanted: n.hearing.wanted, lost: n.hearing.lost}
+	w.roll = roll{heard: min(m.Now, n.reviewDeposits(m)), wanted: n.hearing.wanted, lost: n.hearing.lost, ended: maps.Clone(r.finished.untold)}
 	if r.sweep(); !n.claim.over {
 		w.roll.heard = 0
 	}
@@ -217,21 +223,24 @@ func (n *Node) reviewSenders(m Moment, w *Word) {
 		r.shut = n.standing.hearing
 	}
 	for _, digest := range w.roll.found {
-		if s := r.byDigest[digest]; s == nil || !n.isMissing(s) || w.round <= s.vouchedAt+longestEcho && s.vouchedAt != 0 {
-			continue
-		} else if s.excused = true; len(s.lines) == 0 {
-			r.forget(s)
+		if s := r.byDigest[digest]; s != nil && n.isMissing(s) && (w.round > s.vouchedAt+longestEcho || s.vouchedAt == 0) {
+			r.letGo(s)
 		}
 	}
+	n.takeEnds(w.roll.ended)
+	maps.DeleteFunc(r.finished.untold, func(digest uint64, at time.Duration) bool { return w.roll.ended[digest] >= at })
 	for _, digest := range w.roll.alive { // it stays missing here, but is not given up
 		if s := r.byDigest[digest]; s != nil && n.isMissing(s) {
-			s.seen, s.calm = m.Now, max(s.calm, n.standing.hearing-2*missingAfter)
+			s.seen, s.lived, s.calm = m.Now, max(s.lived, w.round), max(s.calm, n.standing.hearing-2*missingAfter)
 		}
 	}
 	for _, digest := range w.roll.missing {
-		if r.finished.has(digest) {
+		if e, ended := r.finished.last[digest]; e.dated {
+			r.finished.untold.add(digest, e.at)
+		} else if ended {
 			r.found = append(r.found, &sender{digest: digest})
-		} else if s := r.byDigest[digest]; s != nil && s.sought == 0 && !n.isMissing(s) {
+		}
+		if s := r.byDigest[digest]; s != nil && s.sought == 0 && !n.isMissing(s) {
 			s.sought = m.Now
 		}
 	}
@@ -248,6 +257,7 @@ func (n *Node) reviewSenders(m Moment, w *Word) {
 			s.callRoll(wanted, m.Now)
 		}
 	}
+	r.polled = n.ticks.readThrough(m.Now)
 }
 
 // callRoll repeats one that has no answer, since a sender may pass over a roll that it can't answer yet. One that is given up is asked only about new doubts.

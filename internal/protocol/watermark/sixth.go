@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -72,7 +71,7 @@ func (n *Node) sendSixth(m Moment) {
 	x.lookedAt = m.Now
 	var names []string
 	for _, s := range n.roster.senders {
-		if !s.gone && s.name != "" && !strings.HasPrefix(s.name, "?") && (!s.excused || len(s.lines) > 0) {
+		if !s.gone && s.isRing() && (!s.excused || len(s.lines) > 0) {
 			names = append(names, s.name)
 		}
 	}

@@ -170,6 +170,8 @@ const (
 	receipt
 	claiming // see reclaim.go
 	claimed
+	dismissing // see dismissal.go
+	dismissed
 )
 
 // append encodes a word that has been shortened. Its nodes go as runs of ids. Only format 5 reads the fifth time and the third flag.

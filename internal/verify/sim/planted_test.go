@@ -499,7 +499,7 @@ var bugs = []bug{
 	},
 	{
 		name: "a-restart-forgets-its-senders", file: "protocol/watermark/entries.go",
-		old: "if r.finished.has(digest) {", with: "if r.finished.has(digest) || PLANTED && heirOf == 0 {",
+		old: "if r.finished.covers(digest, e.opened) {", with: "if r.finished.covers(digest, e.opened) || PLANTED && heirOf == 0 {",
 		tests: []string{"TestRandomFaultsLeaveNoEventBehindARollCall"},
 	},
 	{

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
@@ -118,7 +119,9 @@ func (s *Sender) Kill() {
 // Finish ends a sender that holds nothing, and has a stream.
 func (s *Sender) Finish() {
 	s.stream.say(func(r core.Roster) { r.Finished(s.Name) })
-	s.storeEnd(s.Node())
+	if !strings.HasPrefix(s.Name, "?") { // a connector stores none
+		s.storeEnd(s.Node())
+	}
 	s.Kill()
 }
 
