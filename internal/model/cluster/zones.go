@@ -27,13 +27,20 @@ func (v *View) Zones(counts func(*Node) bool) map[NodeID]int {
 }
 
 // spansZones reports whether there are enough for that. It looks no further than it must.
+// Nodes with no zone add up only if they have run side by side, since one that has followed another adds no machine.
 func (v *View) spansZones(counts func(*Node) bool) bool {
 	named, unnamed := make([]string, 0, minZones), 0
+	var seenThrough NodeID // the highest id that was given while one of those still worked
 	for i := range v.Nodes {
 		switch n := &v.Nodes[i]; {
 		case !n.Holds || !counts(n):
 		case n.Zone == "":
-			unnamed++
+			if unnamed == 0 || n.ID <= seenThrough {
+				unnamed++
+			}
+			if seenThrough = max(seenThrough, n.DownAfter); n.State != Down || n.DownAfter == 0 {
+				seenThrough = ^NodeID(0)
+			}
 		case !slices.Contains(named, n.Zone):
 			named = append(named, n.Zone)
 		}
@@ -51,9 +58,10 @@ func (v *View) HasZones() bool {
 }
 
 // CommitZones has the zones of the nodes that name one, if each commit must reach two zones. Otherwise it is nil.
-// A zone that is leaving does not make up the three, or the last nodes of a cluster that is being stopped would wait for it.
+// A node that leaves makes up the three only if its handover can't be finished. Otherwise its zone is about to be none of the cluster's.
 func (v *View) CommitZones() map[NodeID]string {
-	if v.Format < SeventhFormat || v.LoneZone || !v.spansZones(func(n *Node) bool { return n.State == Up || n.State == Down && !n.Removed }) {
+	counts := func(n *Node) bool { return n.State == Up || !n.Removed && (n.State == Down || v.staysNeeded(n)) }
+	if v.Format < SeventhFormat || v.LoneZone || !v.spansZones(counts) {
 		return nil
 	}
 	zones := map[NodeID]string{}
@@ -65,18 +73,38 @@ func (v *View) CommitZones() map[NodeID]string {
 	return zones
 }
 
+// staysNeeded reports whether shards count on the disk of a node that is leaving or has left, and too few holders are up to free it.
+func (v *View) staysNeeded(n *Node) bool {
+	takers := 0
+	for i := 0; i < len(v.Nodes) && takers < FullQuorum; i++ {
+		if v.Nodes[i].Holds && v.Nodes[i].State == Up {
+			takers++
+		}
+	}
+	return takers > 0 && takers < FullQuorum && slices.ContainsFunc(v.Shards, func(s Shard) bool {
+		return s.Member(n.ID) != nil || slices.Contains(s.Former, n.ID)
+	})
+}
+
 // AwaitsAZone reports whether nothing can be committed, since all holders that work are in one zone.
 func (v *View) AwaitsAZone() bool { return v.worksInOneZone() && v.CommitZones() != nil }
+
+// AwaitsAZoneThatStays reports whether that will be so once the leaving nodes have gone. No handover can then be committed.
+func (v *View) AwaitsAZoneThatStays() bool {
+	return v.holdersInOneZone(func(n *Node) bool { return n.State == Up }) && v.CommitZones() != nil
+}
 
 // NoteLoneZone keeps LoneZone up to date in a draft. With acceptLoss, an operator has given the missing machines up.
 func (v *View) NoteLoneZone(acceptLoss bool) {
 	v.LoneZone = v.LoneZone && v.worksInOneZone() || acceptLoss && v.AwaitsAZone()
 }
 
-func (v *View) worksInOneZone() bool {
+func (v *View) worksInOneZone() bool { return v.holdersInOneZone((*Node).Working) }
+
+func (v *View) holdersInOneZone(counts func(*Node) bool) bool {
 	return inOneZone(func(yield func(*Node) bool) {
 		for i := range v.Nodes {
-			if n := &v.Nodes[i]; n.Holds && !yield(n) {
+			if n := &v.Nodes[i]; n.Holds && counts(n) && !yield(n) {
 				return
 			}
 		}

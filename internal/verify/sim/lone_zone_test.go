@@ -86,3 +86,20 @@ func TestZonesThatAreCutOffInTurnLoseNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAZoneThatStopsWithItsSeatsLetsNoOtherCommitAlone(t *testing.T) {
+	t.Parallel()
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 4, Zones: 3, Shards: 4, Timeouts: Timeouts}))
+	s.cutOffZones("z1")
+	s.await(30*time.Second, "the voter is replaced", func() bool { return s.votes(s.Nodes[0]) && s.votes(s.Nodes[3]) && !s.votes(s.Nodes[1]) })
+	s.ack(s.Nodes[0], ev("k", "a", "s", 1))
+	s.Nodes[2].Leave()
+	s.await(2*time.Minute, "the third zone's node has stopped", func() bool { return s.Nodes[2].Core == nil })
+	waiting := s.submit(s.Nodes[0], ev("k", "a", "s", 2))
+	if s.Run(5 * time.Second); waiting.given && waiting.result == request.Acked {
+		t.Fatal("one zone has acknowledged an event")
+	}
+	s.cutOffZones()
+	s.Run(10 * time.Second)
+	s.ack(s.Nodes[0], ev("k", "a", "s", 2))
+}
