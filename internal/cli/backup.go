@@ -25,9 +25,12 @@ func (c *BackupCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	check := func(before, after []byte) error {
-		_, err := control.ReadBackup(before, after)
-		return err
+	check := func(before, after []byte) (uint64, error) {
+		views, err := control.ReadBackup(before, after)
+		if err != nil {
+			return 0, err
+		}
+		return views.Format, nil
 	}
 	manifest, err := backup.Take(ctx, client, c.Dir, backup.Options{Rate: int64(c.Rate), Progress: shardProgress(out, "copied"), Check: check})
 	if out.EndProgress(); err != nil {

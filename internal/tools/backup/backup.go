@@ -38,7 +38,7 @@ func shardName(shard int) string { return fmt.Sprintf("shard-%04d.zst", shard) }
 
 // Manifest describes a whole backup.
 type Manifest struct {
-	// Format is the newest of the program that made it.
+	// Format is the one that a program must have to restore it.
 	Format  int       `json:"format"`
 	Cluster string    `json:"cluster"`
 	Began   time.Time `json:"began"`

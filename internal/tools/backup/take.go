@@ -32,8 +32,8 @@ type Options struct {
 	Rate int64
 	// Progress is told how many shards are stored.
 	Progress func(shards, of int)
-	// Check is given the two views, and may refuse them.
-	Check func(before, after []byte) error
+	// Check is given the two views, and may refuse them. It returns the cluster's format in the later one.
+	Check func(before, after []byte) (format uint64, err error)
 }
 
 type taker struct {
@@ -51,7 +51,7 @@ func Take(ctx context.Context, client *apiclient.Client, dir string, o Options) 
 	if err != nil {
 		return nil, err
 	}
-	manifest := Manifest{Format: cluster.Format, Cluster: state.ID, Began: time.Now().UTC(), Shards: state.Shards, Files: map[string]File{}}
+	manifest := Manifest{Cluster: state.ID, Began: time.Now().UTC(), Shards: state.Shards, Files: map[string]File{}}
 	t := &taker{Backup: Backup{manifest, dir}, limiter: rate.NewLimiter(rate.Limit(o.Rate), stepBytes)}
 	t.packer, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
@@ -76,12 +76,14 @@ func Take(ctx context.Context, client *apiclient.Client, dir string, o Options) 
 		return nil, err
 	}
 	before, after, err := t.Views()
-	if err == nil {
-		err = o.Check(before, after)
-	}
 	if err != nil {
 		return nil, err
 	}
+	format, err := o.Check(before, after) // no shard's copy has a later one, even if an upgrade was finalized meanwhile
+	if err != nil {
+		return nil, err
+	}
+	t.Format = int(max(format, cluster.SixthFormat)) // the first with backups
 	return &t.Manifest, t.finish()
 }
 
