@@ -88,6 +88,11 @@ func (a *alertmanager) explanationOf(v *verdict.Verdict) string {
 }
 
 func (a *alertmanager) Deliver(ctx context.Context, verdicts []verdict.Verdict) error {
+	return a.deliver(ctx, verdicts, slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Reopened() }))
+}
+
+// deliver raises the alerts of verdicts. With hadEnded, some have had one before, which a reminder may be about to end again.
+func (a *alertmanager) deliver(ctx context.Context, verdicts []verdict.Verdict, hadEnded bool) error {
 	now := time.Now()
 	end := now.Add(a.alertFor)
 	var alerts []alert
@@ -99,7 +104,7 @@ func (a *alertmanager) Deliver(ctx context.Context, verdicts []verdict.Verdict) 
 	if len(alerts) == 0 {
 		return nil
 	}
-	if slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Reopened() }) { // a reminder may be about to end its earlier alert again
+	if hadEnded {
 		a.reminding.Lock()
 		defer a.reminding.Unlock()
 	}
@@ -115,7 +120,7 @@ func (a *alertmanager) raise(ctx context.Context, alerts ...alert) error {
 			return err
 		}
 		given, _ := time.Parse(time.RFC3339, alerts[i].Annotations[timeAnnotation]) // a notice has none
-		texts[i] = raised{RawMessage: text, endsAt: alerts[i].EndsAt, id: alerts[i].Labels[idLabel], given: given}
+		texts[i] = raised{RawMessage: text, endsAt: alerts[i].EndsAt, id: alerts[i].Labels[idLabel], given: given, mark: alerts[i].Labels["rule"] == verdict.Monitor}
 	}
 	if err := a.send(ctx, texts); err != nil {
 		return err

@@ -62,6 +62,7 @@ func (d digests) find(v *verdict.Verdict) (earlier int64, found, alike bool) {
 
 // withoutRepeats leaves out the verdicts that were delivered, and those that a restore at about lostAt has had judged again.
 // A key is remembered for at least its retention, so only a verdict within that of the first is surely such a one.
+// A later "*" is news, since it tells of the loss, and the first may have been resolved.
 func (c *Config) withoutRepeats(ctx context.Context, verdicts []verdict.Verdict, known digests, lostAt int64) []verdict.Verdict {
 	retention := sync.OnceValue(func() schema.Cluster {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -71,7 +72,7 @@ func (c *Config) withoutRepeats(ctx context.Context, verdicts []verdict.Verdict,
 	})
 	return slices.DeleteFunc(verdicts, func(v verdict.Verdict) bool {
 		earlier, found, alike := known.find(&v)
-		if !alike || earlier > lostAt+clockSlack.Milliseconds() {
+		if !alike || v.Rule == verdict.Monitor || earlier > lostAt+clockSlack.Milliseconds() {
 			return found
 		}
 		cluster := retention()

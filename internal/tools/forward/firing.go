@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/durable"
 )
 
@@ -26,6 +27,7 @@ type raised struct {
 	id    string
 	given time.Time
 	ended bool
+	mark  bool // its verdict is a "*"
 }
 
 // raisedOf reads an alert's JSON.
@@ -33,6 +35,7 @@ func raisedOf(text []byte, alertFor time.Duration) (raised, error) {
 	var a alert
 	err := json.Unmarshal(text, &a)
 	r := raised{RawMessage: text, endsAt: a.EndsAt, id: a.Labels[idLabel], ended: a.Annotations[resolvedAnnotation] != ""}
+	r.mark = a.Labels["rule"] == verdict.Monitor
 	if r.given, _ = time.Parse(time.RFC3339, a.Annotations[timeAnnotation]); r.ended {
 		r.endsAt = a.StartsAt.Add(alertFor)
 	}

@@ -55,6 +55,8 @@ type forgetful interface {
 	Remind(ctx context.Context) error
 	// EndResolved has it hold no longer what the cluster has resolved. It runs beside both.
 	EndResolved(ctx context.Context, cluster *apiclient.Client) error
+	// RaiseUnresolved undoes that for the "*" verdicts whose resolutions the cluster has lost.
+	RaiseUnresolved(ctx context.Context, cluster *apiclient.Client) error
 }
 
 // Config says what goes where.
@@ -107,7 +109,10 @@ func Run(ctx context.Context, c Config) error {
 			if forgets {
 				err = receiver.EndResolved(ctx, c.Cluster)
 			}
-			return errors.Join(err, c.deliverReopened(ctx, reopened))
+			if err = errors.Join(err, c.deliverReopened(ctx, reopened)); forgets {
+				err = errors.Join(err, receiver.RaiseUnresolved(ctx, c.Cluster))
+			}
+			return err
 		})
 	})
 	background.Go(func() { c.retryRefused(ctx) })

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,16 +17,17 @@ import (
 // EndResolved compares the firing alerts with the cluster, so it needs no cursor, and makes up for an outage while the verdicts are kept.
 // An alert ends in the file first, or a restart could raise it again.
 func (a *alertmanager) EndResolved(ctx context.Context, cluster *apiclient.Client) error {
-	resolutions, searchErr := resolutionsOf(ctx, cluster, a.firing.list())
+	firing := slices.DeleteFunc(a.firing.list(), func(r raised) bool { return r.ended })
+	resolved, searchErr := verdictsOf(ctx, cluster, firing, request.Filter{Outcomes: verdict.AllOutcomes, Resolved: true})
 	a.reminding.Lock()
 	defer a.reminding.Unlock()
 	now := time.Now()
 	ended, err := a.firing.change(func(r raised) (raised, bool) {
 		var was alert
-		if r.ended || resolutions[r.id] == "" || json.Unmarshal(r.RawMessage, &was) != nil || was.Annotations == nil {
+		if r.ended || resolved[r.id].Resolution == "" || json.Unmarshal(r.RawMessage, &was) != nil || was.Annotations == nil {
 			return r, false
 		}
-		resolution := resolutions[r.id].Unpack()
+		resolution := resolved[r.id].Resolution.Unpack()
 		if was.Annotations[resolvedAnnotation] = strings.TrimSuffix(resolution.As+": "+resolution.Note, ": "); now.Before(was.EndsAt) {
 			was.EndsAt = now
 		}
@@ -38,25 +41,38 @@ func (a *alertmanager) EndResolved(ctx context.Context, cluster *apiclient.Clien
 	return errors.Join(searchErr, a.sendAll(ctx, ended))
 }
 
-// resolutionsOf searches the time that the verdicts of the firing alerts span. With an error, it returns what it has found.
-func resolutionsOf(ctx context.Context, cluster *apiclient.Client, alerts []raised) (map[string]verdict.PackedResolution, error) {
-	byID, filter := map[string]verdict.PackedResolution{}, request.Filter{Outcomes: verdict.AllOutcomes, Resolved: true, Since: time.Now().UnixMilli()}
-	for _, r := range alerts {
-		if r.id != "" && !r.ended && !r.given.IsZero() {
-			byID[r.id], filter.Since, filter.Until = "", min(filter.Since, r.given.UnixMilli()), max(filter.Until, r.given.Add(time.Second).UnixMilli())
+// RaiseUnresolved fires the ended alerts of "*" verdicts that are open. A restore leaves no reopening if its backup lacks the resolution.
+func (a *alertmanager) RaiseUnresolved(ctx context.Context, cluster *apiclient.Client) error {
+	ended := slices.DeleteFunc(a.firing.list(), func(r raised) bool { return !r.ended || !r.mark })
+	open, err := verdictsOf(ctx, cluster, ended, request.Filter{Rule: verdict.Monitor, Outcomes: 1 << verdict.Inconclusive, Open: true})
+	for batch := range slices.Chunk(slices.Collect(maps.Values(open)), alertBatch) {
+		if err := a.deliver(ctx, batch, true); err != nil {
+			return err
 		}
 	}
-	for next, more := "", len(byID) > 0; more; {
+	return err
+}
+
+// verdictsOf returns those of some alerts' verdicts that a filter picks, by id. It searches the time that they span. With an error, it returns what it has found.
+func verdictsOf(ctx context.Context, cluster *apiclient.Client, alerts []raised, filter request.Filter) (map[string]verdict.Verdict, error) {
+	wanted, found := map[string]bool{}, map[string]verdict.Verdict{}
+	filter.Since = time.Now().UnixMilli()
+	for _, r := range alerts {
+		if r.id != "" && !r.given.IsZero() {
+			wanted[r.id], filter.Since, filter.Until = true, min(filter.Since, r.given.UnixMilli()), max(filter.Until, r.given.Add(time.Second).UnixMilli())
+		}
+	}
+	for next, more := "", len(wanted) > 0; more; {
 		page, err := cluster.Search(ctx, filter, next, request.MaxNewest)
 		if err != nil {
-			return byID, err
+			return found, err
 		}
-		for i := range page.Verdicts {
-			if _, firing := byID[page.Verdicts[i].ID()]; firing {
-				byID[page.Verdicts[i].ID()] = page.Verdicts[i].Resolution
+		for _, v := range page.Verdicts {
+			if id := v.ID(); wanted[id] {
+				found[id] = v
 			}
 		}
 		next, more = page.Next, page.More
 	}
-	return byID, nil
+	return found, nil
 }
