@@ -11,8 +11,8 @@ import (
 // LastChange implements httpapi.Backend.
 func (n *node) LastChange(ctx context.Context) (request.ChangeID, error) {
 	return call(ctx, n, func(done func(request.ChangeID, error)) {
-		control := n.core.Enter().Control()
-		control.Confirm(func(err error) { done(control.LastChange(), err) })
+		core := n.core.Enter() // the control group would answer before the core, and so the standing, has its view
+		core.Confirm(func(err error) { done(core.Control().LastChange(), err) })
 	})
 }
 
