@@ -125,6 +125,14 @@ func (s *Settings) ConfirmRules(set string) {
 	}
 }
 
+// StopMarking notes an operator's word that the loss is behind. That ends the wait for lost sets too, unless the rules have yet to be put.
+// A sender with a waiting event answers no roll, so the doubt of the keys that are no longer marked would never settle.
+func (s *Settings) StopMarking(now time.Duration) {
+	if s.MarkingStoppedAt = now; !s.AwaitsConfirmation() {
+		s.SetsAwaitedUntil = 0
+	}
+}
+
 // SetsAwaitedFor is how long an operator has for the next put after a restore.
 const SetsAwaitedFor = 10 * time.Minute
 

@@ -26,3 +26,19 @@ func TestLostSetsAreAwaitedUntilAWhileAfterTheLastPut(t *testing.T) {
 		t.Error("the wait does not end")
 	}
 }
+
+func TestTheEndOfMarkingEndsTheWaitForLostSetsOnceTheOthersAreConfirmed(t *testing.T) {
+	t.Parallel()
+	w := ruled(t, 1, 3)
+	m := w.nodes[0]
+	for i, step := range []func(done func(error)){
+		func(done func(error)) { m.DeclareRestore(0, done) },
+		m.StopMarking,
+		func(done func(error)) { m.ConfirmRules(m.View().Unconfirmed[0], done) },
+		m.StopMarking,
+	} {
+		if err := w.await(step); err != nil || m.View().AwaitsSets() != (i < 3) {
+			t.Fatalf("after step %d, sets are awaited: %v (%v)", i, m.View().AwaitsSets(), err)
+		}
+	}
+}
