@@ -13,3 +13,24 @@ func IsClockCheck(msg []byte) bool {
 
 // SavedInFormat is a disk's state as a program with that format would seal it.
 func SavedInFormat(format byte) []byte { return seal(format, savedState{}) }
+
+// AsOfRelease6 turns a leader's message into what one of release 13add524 would send, or nil.
+func AsOfRelease6(msg []byte) []byte {
+	m, err := openMessage(msg)
+	switch {
+	case err != nil, m.Kind == kindRefer:
+		return nil
+	case m.Kind == kindPing:
+		m.Seeds = 0
+	}
+	return seal(msg[0], m)
+}
+
+// SaveInFormat saves the state as that of a cluster which still has an earlier format.
+func (c *Control) SaveInFormat(format uint64) {
+	s := *c.state
+	s.Format = format
+	c.state = &s
+	c.persist(true)
+	c.flushDisk()
+}

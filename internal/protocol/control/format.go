@@ -22,6 +22,15 @@ func updateFormat(next *cluster.View) {
 	next.Format = max(next.Format, cluster.OldestFormat)
 }
 
+// commonFormat is the newest that all founders can work in.
+func commonFormat(founders []answeredDisk) uint64 {
+	common := uint64(cluster.Format)
+	for i := range founders {
+		common = min(common, founders[i].node.Format)
+	}
+	return common
+}
+
 // missedUpgrade reports whether a member has a later format than this program. The view is then an old one, whoever else has it too.
 func (c *Control) missedUpgrade() bool {
 	return c.refusedPeer() != "" && c.cfg.Refuses != nil && slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool {

@@ -180,7 +180,7 @@ func (c *Control) findCluster(m *message) {
 	unborn := c.state.Index <= roster.FoundingIndex && m.Index > roster.FoundingIndex && (m.Led || !c.founding.living)
 	switch {
 	case m.Cluster == c.cluster, m.Cluster == c.pledge.identity, !unborn && (c.cluster != 0 || m.Index == 0):
-	case c.mayBeClaimedBy(m):
+	case c.mayBeClaimedBy(m), m.isPlainPing():
 		c.join(m.Cluster, m.Time)
 		c.stranger = stranger{}
 	case c.cluster == 0 && c.founder() && !isMarked(m.Cluster):

@@ -59,6 +59,10 @@ func (c *Control) mayBeClaimedBy(m *message) bool {
 	return c.isAtSeeds(m) || m.Kind == kindRefer && !m.ToFormer
 }
 
+// isPlainPing reports whether a message is a leader's that names no seeds, and is of a cluster that was never restored, and so is no trial.
+// A leader of release 13add524 gives no other answer to a node that calls it.
+func (m *message) isPlainPing() bool { return m.Kind == kindPing && m.Seeds == 0 && m.Ancestor == 0 }
+
 // countsOn reports whether a member has an address, and has neither left nor been removed. One that is only down counts.
 func (c *Control) countsOn(addr string) bool {
 	return slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.State != cluster.Left && !n.Removed })

@@ -26,6 +26,7 @@ type machine struct {
 	seeds            []string // if they are not the world's
 	restored         bool     // its disk is marked as a backup
 	disk             []byte
+	rewrite          func([]byte) []byte // changes what it sends, or drops that
 	// A disk is backed up and restored by its blob, so the world knows the texts that go with each. These will go with the next.
 	texts   map[string]string
 	written int // bytes
@@ -195,6 +196,11 @@ func (m *machine) Send(addr string, msg []byte) {
 	w, to, sender := m.w, m.w.byAddr[addr], m.Control
 	if to == m {
 		w.t.Fatalf("%s sends to itself", m.name)
+	}
+	if m.rewrite != nil {
+		if msg = m.rewrite(msg); msg == nil {
+			return
+		}
 	}
 	w.messages, w.bytes, m.sent = w.messages+1, w.bytes+len(msg), m.sent+1
 	if to == nil || w.cut[[2]*machine{m, to}] || w.rand.Float64() < w.loss {

@@ -225,6 +225,9 @@ func (c *Control) successor(last *state.State, log consensus.Log, founders []ans
 	s.Mark = consensus.Mark{Term: (log.Term/recoveryTerms + 1) * recoveryTerms, Index: log.Last().Index + 1}
 	s.RefoundedIn = s.Index
 	s.Format = max(s.Format, cluster.SixthFormat) // the release before would forget the ancestor, and with it every cursor
+	if c.marked() {                               // the cluster may have been finalized since the backup, and its marks need what that has brought
+		s.Format = max(s.Format, commonFormat(founders))
+	}
 	s.AddGap(last.Index, now)
 	s.DoubtRules(s.Cluster, now)
 	for i, n := range s.Nodes {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/protocol/control"
 )
 
 // tryOut restores copies of some machines' disks on others, which have their own seeds.
@@ -98,6 +100,11 @@ func TestAnEmptyNodeStillFindsItsOwnCluster(t *testing.T) {
 		"it knows the leader by another name": func(w *world) *machine {
 			m := w.add()
 			m.seeds, w.byAddr["alias:1"] = []string{"alias:1"}, w.leader()
+			return m
+		},
+		"it knows a leader of the release before by another name": func(w *world) *machine {
+			m := w.add()
+			m.seeds, w.byAddr["alias:1"], w.leader().rewrite = []string{"alias:1"}, w.leader(), control.AsOfRelease6
 			return m
 		},
 		"it is its own only seed": func(w *world) *machine {
