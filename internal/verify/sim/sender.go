@@ -30,9 +30,9 @@ type Sender struct {
 	opened []*senderStream
 	emits  int
 	ended  bool
-	// knownAt is when it first reached a node, or never.
-	knownAt time.Duration
-	// touchedAt is when it was last welcomed, or answered a roll on a stream that was. It is 0 before that.
+	// knownAt is when it first reached a node, and endedAt when it died. Both are never before that.
+	knownAt, endedAt time.Duration
+	// touchedAt is when it was last welcomed, or answered a roll on a stream that was. It is 0 before that, and no later than endedAt.
 	touchedAt time.Duration
 }
 
@@ -70,7 +70,7 @@ func (st *senderStream) Spoke() (spoke bool) {
 // Welcome implements request.RollStream.
 func (st *senderStream) Welcome() {
 	s := st.sender
-	st.welcome, s.touchedAt = true, s.world.Now
+	st.welcome, s.touchedAt = true, min(s.world.Now, s.endedAt)
 	for _, e := range st.withheld {
 		s.answered(e, st, request.Acked)
 	}
@@ -85,7 +85,7 @@ func (st *senderStream) say(frame func(core.Roster)) {
 
 // NewSender starts one at a node, which may be nil.
 func (w *World) NewSender(name string, at *Node) *Sender {
-	s := &Sender{Name: name, world: w, knownAt: never}
+	s := &Sender{Name: name, world: w, knownAt: never, endedAt: never}
 	s.open(at)
 	w.After(senderTick, s.tick)
 	return s
@@ -111,7 +111,7 @@ func (s *Sender) Holds() int { return len(s.held) }
 
 // Kill loses the store. The stream breaks, unless the sender is Cut.
 func (s *Sender) Kill() {
-	if s.ended = true; !s.Cut {
+	if s.ended, s.endedAt = true, min(s.endedAt, s.world.Now); !s.Cut {
 		s.Leave()
 	}
 }
