@@ -23,4 +23,6 @@
 
 `InSomeDraw` runs draws until the known symptom shows. `InFewDraws` also needs a draw in which the promise holds, which is all that the old test had shown. Any other symptom fails in either. No limit, load or timing changed. The causes of the rows marked so are the product's, and none was fixed.
 
+A second reader found these marks weaker than the old scripts, since a draw could miss its limit by any amount. So each now also has a limit of about twice the old one that no draw may pass, except for the missing shard, which has no size, and the spreading cut, whose limit on waits holds in every draw already. A regression that makes a rare miss common, but not the rule, still goes unseen.
+
 **What lost.** Choosing a seed that passes hides the bug until the next change. Pinning a seed that fails breaks at the next change too. A first guess at the number of draws was too low for three scripts, whose rates turned out to be about 2%, 3% and 90%, so each bound now leaves under one chance in 10,000.

@@ -379,13 +379,19 @@ func TestANodeStaysUpWhileTheWayRoundIsSlowerThanTheLeaderKnows(t *testing.T) {
 func TestACutAmongDistantNodesGetsNoEventRefused(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	known.InFewDraws(t, 40, "events are refused", func(draw uint64) (err error) {
+	known.InFewDraws(t, 40, "events are refused", func(draw uint64) error {
+		var refusals []error
 		for _, delay := range []time.Duration{80 * ms, 100 * ms, 120 * ms} {
 			for link := range 3 {
-				err = errors.Join(err, refusedBesideACut(t, draw, delay, link))
+				if err := refusedBesideACut(t, draw, delay, link); err != nil {
+					refusals = append(refusals, err)
+				}
 			}
 		}
-		return err
+		if len(refusals) > 3 {
+			t.Errorf("%d of nine cuts got events refused, which is more than the known bug does", len(refusals))
+		}
+		return errors.Join(refusals...)
 	})
 }
 

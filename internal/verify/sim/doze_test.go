@@ -81,7 +81,10 @@ func TestNodesThatDozeNoticeFailuresAndDeadlinesNoLater(t *testing.T) {
 						longest[i] = max(longest[i], s.Now-began)
 					}
 				}
-				if t.Log(longest); longest[0] > longest[1]+limits.Tick { // a timer that ends just after a tick waits for the next
+				if t.Log(longest); longest[0] > longest[1]+limits.Heartbeat+limits.Tick {
+					t.Error("the nodes that doze are later than the known bug makes them")
+				}
+				if longest[0] > longest[1]+limits.Tick { // a timer that ends just after a tick waits for the next
 					return fmt.Errorf("it took up to %v, and %v among nodes that never doze", longest[0], longest[1])
 				}
 				return nil

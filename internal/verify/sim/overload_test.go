@@ -85,7 +85,10 @@ func TestOverloadedClusterRunsAtItsCapacity(t *testing.T) {
 					t.Errorf("a healthy member was replaced%s", s.describe())
 				}
 				began := s.Now
-				if s.ack(s.Nodes[0], ev("after", "scanned", "s", 1)); s.Now-began > 20*ms {
+				if s.ack(s.Nodes[0], ev("after", "scanned", "s", 1)); s.Now-began > 60*ms {
+					t.Errorf("after the flood, an event waits %v, which is longer than the known bug makes it", s.Now-began)
+				}
+				if s.Now-began > 20*ms {
 					return fmt.Errorf("after the flood, an event waits %v", s.Now-began)
 				}
 				return nil

@@ -56,6 +56,9 @@ func TestALostZoneSwampsNeitherTheLeaderNorTheShards(t *testing.T) {
 			for _, s := range f.Seconds {
 				epochs, down, worst = epochs+s.Epochs, max(down, s.Down), max(worst, s.Latency(0.99))
 			}
+			if down < nodes/5 || epochs > 10*shards || worst > 2*time.Second {
+				t.Errorf("%+v: %d nodes down, %d epochs and a p99 of %v are worse than the known bug", loss, down, epochs, worst)
+			}
 			if down != nodes/3 || epochs > 6*shards || worst > time.Second {
 				swamped = fmt.Errorf("%+v: at most %d nodes were down, %d shards began %d epochs, and the worst second's p99 was %v", loss, down, shards, epochs, worst)
 			}

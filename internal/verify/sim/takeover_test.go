@@ -225,7 +225,10 @@ func TestAQueueOnACutLinkDelaysNoTakeover(t *testing.T) {
 			host.Submit(sized(fmt.Sprint(i), 1, 4000), func(request.Result) { slowest = max(slowest, s.Now-sentAt) })
 			s.Run(ms / 2)
 		}
-		if s.Run(clientTimeout); slowest > 150*ms {
+		if s.Run(clientTimeout); slowest > 300*ms {
+			t.Errorf("an event waited for %v, which is longer than the known bug makes it", slowest)
+		}
+		if slowest > 150*ms {
 			return fmt.Errorf("an event waited for %v", slowest)
 		}
 		return nil
