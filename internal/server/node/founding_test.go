@@ -13,7 +13,11 @@ import (
 	"time"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/nodestream"
 )
 
 // freeAddrs returns addresses on a host of their own, where no connection of another test takes a port.
@@ -167,6 +171,10 @@ func TestClusterWithoutRulesLeavesDropsWithTheClient(t *testing.T) {
 	peers, https := addrs[:3], addrs[3:]
 	runNodes(t, peers, https, peers)
 	awaitAnswer(t, "GET", https[0], "/v1/verdicts", "", http.StatusServiceUnavailable, "no rules yet")
+	awaitAnswer(t, "GET", https[0], "/readyz", "", http.StatusOK, "")
+	if result := reportDrop(t, https[0]); result != clientproto.Retry {
+		t.Errorf("a filter got the answer %v", result)
+	}
 	c, err := client.New(client.Options{Name: "app", Nodes: []string{"http://" + https[0]}, GiveUp: time.Second, OnError: func(error) {}})
 	if err != nil {
 		t.Fatal(err)
@@ -187,4 +195,26 @@ func TestClusterWithoutRulesLeavesDropsWithTheClient(t *testing.T) {
 		t.Error("Close did not tell of the drop")
 	}
 	awaitAnswer(t, "GET", https[0], "/v1/monitors/p/k", "", http.StatusOK, `"dropped"`)
+}
+
+// reportDrop sends a node a drop filter, and returns its answer. A library sends one only when it has no room for notices.
+func reportDrop(t *testing.T, addr string) clientproto.Result {
+	t.Helper()
+	nodes, err := nodestream.NewNodes(apiclient.Config{URLs: []string{"http://" + addr}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	stream, err := nodestream.Dial[struct{}](t.Context(), nodes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	if err := stream.Write(clientproto.AppendFilter(nil, clientproto.SplitFilter, "p", dropfilter.Of("p", "other"))); err != nil {
+		t.Fatal(err)
+	}
+	answers := <-stream.Answers
+	if len(answers) != 1 {
+		t.Fatalf("the answers are %v", answers)
+	}
+	return answers[0].Result
 }
