@@ -71,7 +71,7 @@ func (u *upgrade) describeCluster() schema.Cluster {
 func (u *upgrade) mixes() bool { return u.describeCluster().Nodes[0].Format >= cluster.PreviousFormat }
 
 func TestFinalizingWaitsForAnOlderNodeThatIsExpectedBack(t *testing.T) {
-	u, this, next, format, newFormat := startMixing(t)
+	u, this, next, _, newFormat := startMixing(t)
 	u.roll(next, u.Nodes[:4]...)
 	last := u.Nodes[4]
 	u.must(last.StopForRestart(u.Context()))
@@ -84,7 +84,7 @@ func TestFinalizingWaitsForAnOlderNodeThatIsExpectedBack(t *testing.T) {
 	u.install(this)
 	u.must(last.Restart(u.Context()))
 	u.must(u.WaitHealthy(u.Context()))
-	u.wantFormat(format)
+	u.wantFormat(newFormat - 1) // the call has finalized any earlier upgrade, which both releases are past
 
 	u.must(last.StopForRestart(u.Context()))
 	u.run(0, "", "node", "remove", last.Name)
@@ -96,7 +96,9 @@ func TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized(t *testing.T) {
 	loader, output := u.background("load", "--rate=500", "--live=500", "--processes=10", "--warmup=0s", "--duration=30s", "--settle=60s")
 
 	u.roll(next, u.Nodes[:3]...)
-	u.contains(u.run(2, "", "upgrade", "finalize"), "still run the older release: ")
+	if format == newFormat-1 { // or else the call would finalize the earlier upgrade, and no roll would happen before that
+		u.contains(u.run(2, "", "upgrade", "finalize"), "still run the older release: ")
+	}
 	u.roll(next, u.Nodes[3:]...)
 	u.wantFormat(format)
 	u.roll(this, u.Nodes...)
