@@ -13,4 +13,6 @@
 
 **Fix.** The panel asks as the list does, offers to resolve nothing but the chosen finding, and names the rule and the key. Each opening of the dialog starts afresh and has its own signal, which closing it aborts. Only a refusal reads "Not resolved". A held list asks again for the verdicts up to its newest, and draws those anew with their ticks. That costs one more search at each poll while a row is ticked.
 
+**A wrong first fix.** It dropped each held row that the second search lacked. A tester saw up to 59 of 100 ticked rows vanish under 1,500 violations a second, since verdicts that became visible later had pushed them off that page. A row that lies past a full answer's end now stays as it was.
+
 **Tests.** `browsertest/dialog_test.go`. `TestOpenVerdictsAreListedAndResolved` relied on the kept note, and now types it again.

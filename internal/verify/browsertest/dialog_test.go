@@ -97,3 +97,21 @@ func TestATickedRowShowsThatSomebodyElseHasResolvedIt(t *testing.T) {
 	b.shows("#feed-resolve", "Resolve 2…")
 	b.until(`all("#feed-rows tr").length == 2 && all("#feed-rows input:checked").length == 2`)
 }
+
+func TestATickedRowStaysThoughOthersPushItOffThePage(t *testing.T) {
+	b, _ := openViolations(t)
+	b.click("#pick-all")
+	evaluate[bool](b, `const plain = fetch;
+		window.renewals = 0;
+		window.fetch = async (path, options) => {
+			const answer = await plain(path, options);
+			if (!path.includes("/search") || !path.includes("until=")) return answer;
+			const found = await answer.json();
+			renewals++;
+			return Response.json({ ...found, verdicts: found.verdicts.slice(0, 1), more: true });
+		}; true`)
+	b.until(`renewals >= 2`)
+	if ticked := evaluate[int](b, `document.querySelectorAll("#feed-rows input:checked").length`); ticked != 3 {
+		t.Errorf("%d of 3 rows are left", ticked)
+	}
+}

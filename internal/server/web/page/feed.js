@@ -113,7 +113,10 @@ class Feed {
     const now = await findVerdicts("search", question);
     if (load !== this.loads || held !== this.shown || now.shards_missing > 0) return;
     const byId = new Map(now.verdicts.map((v) => [v.id, v]));
-    this.drawRows({ ...held, verdicts: held.verdicts.flatMap((v) => byId.get(v.id) ?? []) });
+    // Verdicts that have become visible since may have pushed the oldest rows past the answer's end.
+    const end = now.more ? Date.parse(now.verdicts.at(-1)?.time ?? "") : -Infinity;
+    const renewed = held.verdicts.flatMap((v) => byId.get(v.id) ?? (Date.parse(v.time ?? "") > end ? [] : v));
+    this.drawRows({ ...held, verdicts: renewed });
   }
 
   draw() {
