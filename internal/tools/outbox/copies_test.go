@@ -75,3 +75,13 @@ func TestAnUpgradeKeepsTheNameOfADatabaseInUse(t *testing.T) {
 		t.Errorf("it has become %s", name)
 	}
 }
+
+func TestAnAdministratorMayUpgradeAnotherRolesOutbox(t *testing.T) {
+	t.Parallel()
+	db := pgtest.StartBare(t)
+	db.Exec("CREATE ROLE shop")
+	db.Exec("CREATE DATABASE shop OWNER shop")
+	if listedAs(t, db, "shop", "SET ROLE shop;"+schemaOf(t, "5a0151f3")+"RESET ROLE", outbox.Schema) == "" {
+		t.Error("it has no name")
+	}
+}

@@ -99,6 +99,10 @@ BEGIN
         SELECT started FROM rove.runs WHERE writer = xmin GROUP BY 1 ORDER BY started <> pg_postmaster_start_time(), started DESC LIMIT 8) latest);
 END $$;
 
+-- That function keeps its first owner, whichever role has made its tables since.
+EXECUTE coalesce((SELECT format('GRANT INSERT ON rove.homes TO %s', proowner::regrole) FROM pg_proc
+    WHERE oid = 'rove.names()'::regprocedure AND NOT has_table_privilege(proowner, 'rove.homes', 'INSERT')), '');
+
 -- The advisory lock that shows a relay that a ticket's transaction is open. A transaction's later tickets name one that they share.
 CREATE OR REPLACE FUNCTION rove.lock_of(ticket text) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
     SELECT x'726f766500000000'::bigint + coalesce(substring(ticket FROM '@([0-9]+)')::int, hashtext(ticket) & 2147483647)
