@@ -8,7 +8,7 @@
 
 **Fix.** Only a monitor knows an event's role. So the connector passes on a span's or a mapped time that is up to a day ahead, and the monitor cuts it down where it opens an instance.
 
-**Cost.** A timely answer from a fast clock can leave another clock's trigger `overdue`. An earlier release's node does not cut a trigger's time down, so connectors are upgraded after the nodes.
+**Cost.** A timely answer from a fast clock can leave another clock's trigger `overdue`. [A later fix](a-fast-clock-lost-its-lead-from-within.md) spares triggers of the same clock, and keeps leads from an earlier release's nodes.
 
 **Not chosen.** A lead that the connector learns for each service comes too late for the trigger that has hidden it.
 

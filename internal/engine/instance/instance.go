@@ -55,6 +55,9 @@ func (in Instance) Due() time.Duration {
 	return in.g.Time.Add(in.Within()).Sub(time.Unix(0, int64(in.t.wallClock)))
 }
 
+// Lead is how far the trigger's clock was seen to be ahead.
+func (in Instance) Lead() time.Duration { return in.g.Lead }
+
 // Excludes reports whether an answer's own time is too far from the trigger's.
 func (in Instance) Excludes(answered time.Time) bool {
 	if in.t.wallClock != 0 && answered.Before(in.g.Time) { // it would have counted if both had been read at once

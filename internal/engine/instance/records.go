@@ -24,6 +24,7 @@ const (
 	TagTime     = 0x8f // seconds since 1970, nanoseconds
 	TagStated   = 0xc0 // a duration
 	TagEarly    = 0xc7 // milliseconds
+	TagLead     = 0xcf // milliseconds, from format 7 on
 	TagRecorded = 0xd8 // a text
 )
 
@@ -34,6 +35,8 @@ type Prefix struct {
 	Stated time.Duration
 	// Early is how long before the deadline an answer must have been emitted: the time from the trigger's emit until that was ready.
 	Early time.Duration
+	// Lead is how much later than Time the trigger's fast clock has dated it.
+	Lead time.Duration
 	// Record is what the rule records of the trigger.
 	Record string
 }
@@ -59,6 +62,9 @@ func (p *Prefix) Append(b []byte) []byte {
 	if p.Early >= time.Millisecond {
 		b = codec.Uint(append(b, TagEarly), p.Early.Milliseconds())
 	}
+	if p.Lead >= time.Millisecond {
+		b = codec.Uint(append(b, TagLead), p.Lead.Milliseconds())
+	}
 	if p.Record != "" {
 		b = codec.Bytes(append(b, TagRecorded), p.Record)
 	}
@@ -74,6 +80,8 @@ func (p *Prefix) Read(r *codec.Reader, tag byte) {
 		p.Stated = ReadDeadline(r)
 	case TagEarly:
 		p.Early = time.Duration(r.Below(int(forever/time.Millisecond))) * time.Millisecond
+	case TagLead:
+		p.Lead = time.Duration(r.Below(int(forever/time.Millisecond))) * time.Millisecond
 	case TagRecorded:
 		p.Record = r.View()
 	}

@@ -34,7 +34,7 @@ func TestATableAgreesWithAListThroughItsCompactions(t *testing.T) {
 			var prefix Prefix
 			for in := codec.NewReader(records); in.Len() > 0; {
 				switch tag := in.Byte(); tag {
-				case TagTime, TagStated, TagEarly, TagRecorded:
+				case TagTime, TagStated, TagEarly, TagLead, TagRecorded:
 					prefix.Read(&in, tag)
 				default:
 					table.Read(&in, tag, &prefix, triggers{entity.Type("t")})
@@ -50,7 +50,7 @@ func TestATableAgreesWithAListThroughItsCompactions(t *testing.T) {
 			switch n := r.IntN(20); {
 			case n < 7 || chosen == len(want):
 				var list []Opening
-				prefix := []Prefix{{}, {}, {Stated: time.Second}, {Early: time.Second}, {Record: "r"}, {Time: time.Unix(5, 6)}}[r.IntN(6)]
+				prefix := []Prefix{{}, {}, {Stated: time.Second}, {Early: time.Second}, {Record: "r"}, {Time: time.Unix(5, 6), Lead: time.Second}}[r.IntN(6)]
 				for _, rule := range entity.Rules[r.IntN(3):] {
 					list = append(list, Opening{prefix, rule, step, time.Duration(step+r.IntN(5)/4+1)*time.Second + prefix.afterStart(rule)})
 					want = append(want, modelled{Opening: list[len(list)-1]})

@@ -42,19 +42,22 @@ func (m *Monitor) answeredAt() time.Time {
 
 // askedAt returns the time from which the current event counts as a trigger, which is never after it was sent.
 // An answer keeps a time that is ahead, since its trigger may have the same clock, whose lead a delay has hidden.
-func (m *Monitor) askedAt() time.Time {
+func (m *Monitor) askedAt() instance.Prefix {
 	c := &m.current
 	if c.time.IsZero() || m.instances.WallClock() == 0 {
-		return c.time
+		return instance.Prefix{Time: c.time}
 	}
 	sent := time.Unix(0, int64(m.instances.WallClock())).Add(cmp.Or(c.emitted, c.now)).UTC()
 	switch lead := event.Earliest(c.time).Sub(sent); {
 	case lead > limits.FastClock:
-		return event.UnknownTime
-	case lead > limits.AnswerSlack:
-		return sent
+		return instance.Prefix{Time: event.UnknownTime}
+	case lead <= limits.AnswerSlack:
+		return instance.Prefix{Time: c.time}
+	case m.setting == InFormat5, m.setting == InFormat6:
+		return instance.Prefix{Time: sent}
+	default:
+		return instance.Prefix{Time: sent, Lead: lead}
 	}
-	return c.time
 }
 
 // waitOf returns how long the event of a connector that is caught up has waited, there and at nodes. That is a part of any time that the event allows.

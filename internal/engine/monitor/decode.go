@@ -236,7 +236,7 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		}
 	case instance.TagOpen, instance.TagAnswered, instance.TagOpenMany, instance.TagSettle, instance.TagAnswers, instance.TagLate, instance.TagWallClock:
 		m.garbage += m.instances.Read(r, tag, &m.prefix, factsOf{m})
-	case instance.TagTime, instance.TagStated, instance.TagEarly, instance.TagRecorded:
+	case instance.TagTime, instance.TagStated, instance.TagEarly, instance.TagLead, instance.TagRecorded:
 		m.prefix.Read(r, tag)
 	case tagDecided:
 		if i := index(r, len(m.rules.Rules)); i != none {

@@ -162,7 +162,7 @@ func (m *Monitor) missesADeadline(emitted time.Duration) bool {
 // since a timely answer may still be on its way.
 func (m *Monitor) tooLateFor(in instance.Instance) bool {
 	if !in.Time().IsZero() {
-		return in.Excludes(m.answeredAt()) || m.answeredAt().IsZero() && isLate(cmp.Or(m.current.emitted, m.current.now), in.Due())
+		return missesTimed(in, m.answeredAt(), cmp.Or(m.current.emitted, m.current.now))
 	}
 	return isLate(m.current.emitted, in.Cutoff())
 }

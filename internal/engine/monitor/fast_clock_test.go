@@ -32,3 +32,32 @@ func TestAFastClockPassesNoLateAnswer(t *testing.T) {
 		}
 	}
 }
+
+// Under "within: 1s", the trigger is sent at once by a clock that is 1.5 s ahead.
+func TestAnAnswerMayShareItsTriggersLead(t *testing.T) {
+	t.Parallel()
+	const ms, asked, lead = time.Millisecond, time.Minute, 1500 * time.Millisecond
+	founded := time.Unix(1_700_000_000, 0)
+	for _, rule := range []string{"when: t; expect: a; within: 1s", "when: t; expect: a; within: 1s; order: any", `when: t; until: count("a") >= 1; within: 1s`} {
+		for _, c := range []struct {
+			stated, arrived time.Duration
+			passes          bool
+		}{
+			{lead + 100*ms, 0, true}, {lead + 900*ms, 900 * ms, true}, {900 * ms, 3000 * ms, true},
+			{lead + 1200*ms, 500 * ms, false}, {1400 * ms, 1400 * ms, false}, {2400 * ms, 2400 * ms, false},
+		} {
+			entity := besideALog(t, rule)
+			events, m := script("log#1:1 t; log#1:2 a"), load(t, entity, nil)
+			events[0].Emitted, events[1].Emitted = asked, asked+c.arrived
+			events[0].Backdate(founded.Add(asked+lead), founded.Add(asked))
+			events[1].Backdate(founded.Add(asked+c.stated), founded.Add(asked+c.arrived))
+			m.Fold(&events[0], asked, time.Minute)
+			state, _ := m.State()
+			m = load(t, entity, state)
+			m.Fold(&events[1], events[1].Emitted, time.Minute)
+			if got := m.Verdicts(); (len(got) == 1 && got[0].Outcome == verdict.Satisfied) != c.passes {
+				t.Errorf("under %s, %+v gives %+v", rule, c, got)
+			}
+		}
+	}
+}

@@ -30,7 +30,7 @@ func (m *Monitor) allowed(in instance.Instance) period {
 	if in.Time().IsZero() {
 		return p
 	}
-	if p.to = in.Time().Add(in.Within()).Unix(); in.Rule().AnyOrder && m.instances.WallClock() == 0 && !m.rules.MayHaveBacklog() {
+	if p.to = in.Time().Add(in.Within()).Add(in.Lead()).Unix(); in.Rule().AnyOrder && m.instances.WallClock() == 0 && !m.rules.MayHaveBacklog() {
 		p.from = in.Time().Add(-in.Within()).Unix()
 	}
 	return p

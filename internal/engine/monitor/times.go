@@ -40,8 +40,16 @@ func (m *Monitor) missed(in instance.Instance, f int) bool {
 		return isLate(m.instances.Emitted(f), in.Cutoff())
 	}
 	// A time that was not kept lies before the instance opened.
-	stamp, opened := m.stampOf(f), in.Deadline()-max(in.Within(), backlogWait)
-	return in.Excludes(stamp) || stamp.IsZero() && isLate(cmp.Or(m.instances.Emitted(f), opened), in.Due())
+	opened := in.Deadline() - max(in.Within(), backlogWait)
+	return missesTimed(in, m.stampOf(f), cmp.Or(m.instances.Emitted(f), opened))
+}
+
+// missesTimed judges an answer to a trigger that has its own time. One that has arrived in time may be as far ahead as the trigger was.
+func missesTimed(in instance.Instance, stamp time.Time, emitted time.Duration) bool {
+	if stamp.IsZero() {
+		return in.Excludes(stamp) || isLate(emitted, in.Due())
+	}
+	return in.Excludes(stamp) && (in.Lead() == 0 || isLate(emitted, in.Due()) || in.Excludes(stamp.Add(-in.Lead())))
 }
 
 func (m *Monitor) noteLate(f int, emitted time.Duration) {

@@ -35,6 +35,7 @@ const (
 	idleHeader   = "Rove-Retain-Idle"
 	clockHeader  = "Rove-Clock"
 	agesHeader   = "Rove-Ages"
+	leadsHeader  = "Rove-Leads"
 )
 
 // Greeting is what a node says in its Hello, and in the answer before that.
@@ -49,6 +50,8 @@ type Greeting struct {
 	Usual time.Duration
 	// RetainIdle is how long a key must at least be idle to be forgotten, in whole milliseconds. 0 means that the node does not say.
 	RetainIdle time.Duration
+	// Leads says that every node allows for a trigger whose time is ahead.
+	Leads bool
 }
 
 // Cluster tells the node's cluster from others, and does not give its secret away.
@@ -175,6 +178,9 @@ func Welcome(g Greeting, ages bool) []byte {
 	head := switching + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n"
 	head += idleHeader + ": " + strconv.FormatInt(g.RetainIdle.Milliseconds(), 10) + "\r\n"
 	head += notesHeader + ": 1\r\n"
+	if g.Leads {
+		head += leadsHeader + ": 1\r\n"
+	}
 	if ages {
 		head += clockHeader + ": 1\r\n" + agesHeader + ": 1\r\n"
 	}
@@ -300,6 +306,6 @@ func (c *Conn) upgrade(node *url.URL, token string, wishes []string) error {
 	c.trips.handshake = time.Since(c.Asked)
 	c.RetainIdle, _ = time.ParseDuration(response.Header.Get(idleHeader) + "ms") // an earlier release gives none
 	c.Clocks, c.Ages = response.Header.Get(clockHeader) != "", response.Header.Get(agesHeader) != ""
-	c.Secret = response.Header.Get(secretHeader)
+	c.Secret, c.Leads = response.Header.Get(secretHeader), response.Header.Get(leadsHeader) != ""
 	return err
 }

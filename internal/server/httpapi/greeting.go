@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/server/ingest"
 )
 
@@ -41,7 +42,7 @@ func (d *decidingFrame) of(set *rules.Set) []byte {
 func (s *Server) hello(standing *Standing) clientproto.Greeting {
 	g := clientproto.Greeting{Node: uint32(standing.Self), Retain: s.retention(standing.View)}
 	if view := standing.View; view != nil {
-		g.RetainIdle = view.ShortestRetainIdle()
+		g.RetainIdle, g.Leads = view.ShortestRetainIdle(), view.Format >= cluster.SeventhFormat
 		g.Usual, g.Brief = min(s.options.Retain, view.UsualRetention()), map[string]time.Duration{}
 		for _, entity := range view.BriefEntities() {
 			g.Brief[entity] = min(g.Usual, view.TimeoutsOf(entity).Retain)
@@ -60,10 +61,13 @@ func hasFallen(told, now *clientproto.Greeting) bool {
 	return now.Retain < told.Retain || now.Usual < told.Usual || now.RetainIdle < told.RetainIdle
 }
 
-var errRetentionFell = errors.New("a retention has fallen: connect again to learn it")
+var (
+	errRetentionFell = errors.New("a retention has fallen: connect again to learn it")
+	errFinalized     = errors.New("the upgrade is finalized: connect again to learn it")
+)
 
 // refreshGreetings ends the streams whose clients would repeat an event for too long. They connect again, and learn the new retention.
-// It tells the others when the deciding types change.
+// So it does once the cluster takes leads. It tells the others when the deciding types change.
 func (s *Server) refreshGreetings() {
 	for {
 		select {
@@ -78,6 +82,9 @@ func (s *Server) refreshGreetings() {
 			if hasFallen(&told.hello, &hello) {
 				s.greeted.Delete(stream)
 				s.spawn(func() { stream.End(errRetentionFell) })
+			} else if hello.Leads && !told.hello.Leads {
+				s.greeted.Delete(stream)
+				s.spawn(func() { stream.End(errFinalized) })
 			} else if told.deciding != nil && !bytes.Equal(told.deciding, deciding) {
 				told.deciding = deciding
 				stream.Tell(deciding)

@@ -38,3 +38,18 @@ func TestAStreamLearnsEachEntitysRetention(t *testing.T) {
 	retain(session, cluster.Retention{Entity: "parcel", Retain: time.Minute})
 	s.expectGoodbye("retention has fallen")
 }
+
+func TestAStreamLearnsOfLeadsOnceTheUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	h := start(t)
+	h.setFormat(cluster.SixthFormat)
+	s := h.dial()
+	if s.conn.Leads {
+		t.Error("a node of 13add524 could hear a lead")
+	}
+	h.setFormat(cluster.SeventhFormat)
+	s.expectGoodbye("finalized")
+	if !h.dial().conn.Leads {
+		t.Error("no lead is passed on")
+	}
+}

@@ -94,8 +94,11 @@ func (it *item) size() int {
 
 // appendTo encodes the event as it is sent at a time. One that has waited, in its log or here, says since when.
 // Its age lets it answer a program's trigger that is already waiting.
-func (it *item) appendTo(frames []byte, now time.Time, takesAges bool) []byte {
+func (it *item) appendTo(frames []byte, now time.Time, to *clientproto.Conn) []byte {
 	if d := it.date; !d.At.IsZero() && !it.Dropped {
+		if !to.Leads {
+			d.lead = 0
+		}
 		dated := it.Event
 		if d.Witnessed && now.Sub(d.At) <= limits.LiveWithin {
 			dated.NoteWait(d.At, now)
@@ -103,7 +106,7 @@ func (it *item) appendTo(frames []byte, now time.Time, takesAges bool) []byte {
 			dated.Backdate(d.asSent(now), now)
 		}
 		longer := clientproto.AppendEvent(frames, &dated)
-		if takesAges && dated.Replayed && (d.Witnessed || d.Mapped) && !d.At.Equal(event.UnknownTime) {
+		if to.Ages && dated.Replayed && (d.Witnessed || d.Mapped) && !d.At.Equal(event.UnknownTime) {
 			longer = clientproto.AddAge(longer, len(frames), min(now.Sub(d.At), maxAge))
 		}
 		if len(longer)-len(frames) <= event.MaxBytes {
