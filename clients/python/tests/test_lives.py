@@ -62,3 +62,10 @@ def test_a_child_does_not_keep_its_parents_ring_alive(spool, tmp_path, key):
     while os.path.exists(os.environ["ROVE_SPOOL"]): time.sleep(0.05)"""
     stem = run_program(tmp_path, key, program).stdout.strip()
     until(lambda: rove._spool.is_orphan(stem) or not (spool / f"{stem}.ring").exists())
+
+
+def test_sigterm_ends_the_ring_of_a_new_process_whose_first_node_is_down(spool, tmp_path, key):
+    first = """import os, rove._pump; rove._pump._HOPE = 999
+os.environ["ROVE_URL"] = "http://127.0.0.1:1," + os.environ["ROVE_URL"]"""
+    run_program(tmp_path, key, "pay(); client.flush(); os.kill(os.getpid(), signal.SIGTERM); time.sleep(99)", first)
+    assert not any(spool.iterdir())

@@ -62,3 +62,16 @@ def test_an_abandoned_generator_costs_no_scan_of_the_loops_tasks(bank, monkeypat
 def test_clusters_behind_one_proxy_keep_their_rings_apart(spool, new_client):
     clients = [new_client(nodes=[f"http://127.0.0.1:1/{cluster}"]) for cluster in ("test", "live")]
     assert len({client._carrier.sender.ring.place.prefix for client in clients}) == 2, "they are neighbours"
+
+
+@known_bug("its ring has no end")
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_a_busy_worker_ends_its_ring_as_its_pool_ends_it(spool, run):
+    run("""
+    def work(): pay(""), client.flush(), worker.send(0), time.sleep(99)
+    def start(): global client; client = rove.Client()
+    client.close()  # or else it would deliver any ring that is left
+    parent, worker = context.Pipe()
+    with context.Pool(1, start) as pool: pool.apply_async(work), parent.recv()
+    """)
+    assert not any(spool.iterdir()), "its ring has no end"

@@ -51,15 +51,15 @@ class Pump:
         self._lines: list[Line] = []
         self._local: Line | None = None
         self._claimed: Line | None = None
-        self._began = math.inf
+        self._hopes_until = math.inf
         self._want = self._ticks = 0
         self._tick_at = math.inf
         self._stride, self._stored = 1, 0
 
     @functools.cached_property
     def bell(self) -> Bell:
-        self._began = monotonic()
-        self._rota.dial_at = self._began + _GRACE * self.expects_drainer
+        self._hopes_until = monotonic() + _HOPE
+        self._rota.dial_at = monotonic() + _GRACE * self.expects_drainer
         self.orphans.search_within(0 if self._ring.place and self._ring.place.strays else math.inf)
         return Bell()
 
@@ -81,7 +81,7 @@ class Pump:
     def expects_drainer(self) -> bool:
         ring = self._ring
         is_found = ring.file and ring.place and ring.place.expects_drainer
-        return bool(is_found) and not ring.in_memory and monotonic() < self._began + _HOPE
+        return bool(is_found) and not ring.in_memory and monotonic() < self._hopes_until
 
     @property
     def _dialled(self) -> list[Line]:
@@ -277,6 +277,7 @@ class Pump:
         if line is self._line and line.index is not None:
             self._reports.add("connection", f"node {line.host}: {cause}")
             self._rota.fail(line.index, monotonic())
+            self._hopes_until = 0  # a node's directory outlasts it
         elif line.orphan:
             self.orphans.failed(line.orphan)
         self._hang_up([line])
