@@ -79,13 +79,14 @@ func (s *Server) refreshGreetings() {
 		hello, deciding := s.hello(standing), s.deciding.of(standing.Rules)
 		for key, value := range s.greeted.Range {
 			stream, told := key.(*ingest.Stream), value.(*greeting)
-			if hasFallen(&told.hello, &hello) {
+			switch {
+			case hasFallen(&told.hello, &hello):
 				s.greeted.Delete(stream)
 				s.spawn(func() { stream.End(errRetentionFell) })
-			} else if hello.Leads && !told.hello.Leads {
+			case hello.Leads && !told.hello.Leads:
 				s.greeted.Delete(stream)
 				s.spawn(func() { stream.End(errFinalized) })
-			} else if told.deciding != nil && !bytes.Equal(told.deciding, deciding) {
+			case told.deciding != nil && !bytes.Equal(told.deciding, deciding):
 				told.deciding = deciding
 				stream.Tell(deciding)
 			}
