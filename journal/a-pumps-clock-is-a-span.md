@@ -4,7 +4,7 @@
 
 **Choice.** A frame was stamped before it came, which bounds the difference of the clocks on one side. It was also stamped after the line's 101, or after a roll that the pump has just answered, which bounds it on the other. An event states the latest time as its age, and the span as `Earlier`. Both bounds drift by one part in 5,000.
 
-A span of over 50 ms would make timely answers `overdue`, so it starts a probe: a roll, and another 10 ms after each answer, for up to 400 ms. The drainer reads nothing meanwhile, unless an earlier probe has shown that the line is simply slow. A pump of format 6 has no stamp in its answer, and its next poll may be a tick away, which is why a probe repeats.
+A span of over 50 ms would make timely answers `overdue`, so it starts a probe: a roll every 20 ms, for 400 ms or [until the pump answers](bugs/a-busy-programs-clock-was-never-narrowed.md). The drainer reads nothing meanwhile, for up to 5 s, unless an earlier probe has shown that the line is simply slow. A pump of format 6 has no stamp in its answer, and its next poll may be a tick away, which is why a probe repeats.
 
 **Options that lost.**
 

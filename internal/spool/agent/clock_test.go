@@ -37,3 +37,43 @@ func TestAPumpsClockAlwaysLiesWithinItsSpan(t *testing.T) {
 		}
 	}
 }
+
+// The pump runs only between its program's blocks, and then answers the rolls that have come.
+func TestABusyProgramsRingIsReadWithANarrowSpan(t *testing.T) {
+	t.Parallel()
+	const way = 2 * time.Millisecond
+	for block := 100 * time.Millisecond; block <= 4*time.Second; block += 130 * time.Millisecond {
+		var c pumpClock
+		c.heard(time.Hour)
+		now := time.Hour + block
+		turn := now + block
+		if !c.note(now, now) {
+			t.Fatalf("no probe follows a block of %v", block)
+		}
+		var rolls []time.Duration
+		for gap, again := c.goesOn(now); again && now < turn-way; gap, again = c.goesOn(now) {
+			if clock, waits := c.read(now); !waits {
+				t.Fatalf("with blocks of %v, the ring is read with a span of %v", block, clock.Span)
+			}
+			rolls, now = append(rolls, now), now+gap
+		}
+		for _, sent := range rolls {
+			c.heard(sent)
+			c.note(turn, turn)
+		}
+		if clock, waits := c.read(turn); waits || clock.Span > looseSpan {
+			t.Fatalf("with blocks of %v, the span is %v after a probe", block, clock.Span)
+		}
+	}
+}
+
+func TestAProbeOfASilentPumpEnds(t *testing.T) {
+	t.Parallel()
+	var c pumpClock
+	c.heard(time.Hour)
+	c.note(0, 2*time.Hour)
+	_, waits := c.read(2*time.Hour + mostHold)
+	if _, again := c.goesOn(2*time.Hour + probePatience); waits || again {
+		t.Errorf("it holds up the ring: %v, and it goes on: %v", waits, again)
+	}
+}

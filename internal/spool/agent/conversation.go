@@ -100,6 +100,9 @@ func (s *session) takeTail(l *line, payload []byte) error {
 	asked, known := s.asked[number]
 	delete(s.asked, number)
 	s.mu.Unlock()
+	if !known {
+		asked, known = s.probeRoll(number)
+	}
 	if !known || r.Err() != nil {
 		return r.Err()
 	}
@@ -198,9 +201,7 @@ func (s *session) takeReplies(payload []byte) error {
 	return nil
 }
 
-func (s *session) askForTail(found func(uint64)) { s.callRoll(s.line.Load(), found) }
-
-func (s *session) callRoll(l *line, found func(uint64)) {
+func (s *session) askForTail(found func(uint64)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.asked == nil {
@@ -209,7 +210,7 @@ func (s *session) callRoll(l *line, found func(uint64)) {
 	s.nextRoll++
 	delete(s.asked, s.nextRoll-maxRolls)
 	s.asked[s.nextRoll] = roll{ring.Now(), found}
-	l.chat(clientproto.RingRoll, codec.Uint(nil, s.nextRoll))
+	s.line.Load().chat(clientproto.RingRoll, codec.Uint(nil, s.nextRoll))
 }
 
 // Greeted implements drain.Ring.
