@@ -16,7 +16,7 @@ func isTrusted(directory fs.FileInfo, port string) bool {
 	if owner == 0 || owner == os.Geteuid() {
 		return true
 	}
-	users := append(listenersIn("/proc/net/tcp", port), listenersIn("/proc/net/tcp6", port)...)
+	users := append(listenersIn("/proc/self/net/tcp", port), listenersIn("/proc/self/net/tcp6", port)...)
 	for _, user := range users {
 		if user != strconv.Itoa(owner) {
 			return false
