@@ -47,7 +47,7 @@ func (c *AgentCmd) Run(ctx context.Context, out *Output) error {
 	log, token := c.Logger(out), strings.TrimSpace(c.Token)
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	rings := agent.Within(running, log, agent.Budget{Files: fdlimit.ForRings})
+	rings := agent.Within(running, log, agent.Budget{Files: fdlimit.ForRings, Alone: true})
 	places, nodes := []agent.Place{{Prefix: c.Spool + "/", Provide: agent.Provide}}, drain.NodesAt(urls, token, trust)
 	wait, err := rings.Watch(places, agent.WithToken(token, nodes))
 	if err != nil {

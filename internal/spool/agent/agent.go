@@ -39,6 +39,7 @@ type Agent struct {
 	lines     atomic.Int64
 	waiting   atomic.Int64 // rings, for a turn
 	files     func() (limit, lasting, brief int)
+	alone     bool
 	largeFile chan struct{}
 	rounds    drain.Rounds
 	searches  searches
@@ -50,12 +51,14 @@ type Agent struct {
 // New returns an agent with no rings.
 func New(ctx context.Context, log *slog.Logger) *Agent { return Within(ctx, log, Budget{}) }
 
-// Budget is what all of an agent's rings and lines may take together. Both parts are optional.
+// Budget is what all of an agent's rings and lines may take together. All parts are optional.
 type Budget struct {
 	// Memory is for the records that are read and have no answer.
 	Memory int
 	// Files returns the limit on open files, and the first descriptors that a ring may not keep, and may not have at all.
 	Files func() (limit, lasting, brief int)
+	// Alone says that the process has no other use for descriptors, so that only the limit counts.
+	Alone bool
 }
 
 // Within is New with a budget.
@@ -63,7 +66,7 @@ func Within(ctx context.Context, log *slog.Logger, b Budget) *Agent {
 	if b.Files == nil {
 		b.Files = func() (_, _, _ int) { return defaultFiles, defaultFiles, defaultFiles }
 	}
-	return &Agent{ctx: ctx, log: log, pool: drain.NewPool(cmp.Or(b.Memory, defaultMemory)), files: b.Files, largeFile: make(chan struct{}, 1), searches: searches{byName: map[string]*neighbourhood{}}, sessions: map[*session]bool{}}
+	return &Agent{ctx: ctx, log: log, pool: drain.NewPool(cmp.Or(b.Memory, defaultMemory)), files: b.Files, alone: b.Alone, largeFile: make(chan struct{}, 1), searches: searches{byName: map[string]*neighbourhood{}}, sessions: map[*session]bool{}}
 }
 
 // SetBeat is that of drain.Rounds.

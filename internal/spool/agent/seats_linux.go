@@ -13,6 +13,8 @@ import (
 const (
 	// A ring takes up to so many descriptors: its file, its line, and an agent's two streams.
 	ringDescriptors = 4
+	// ownDescriptors is more than rove agent has besides those of its rings.
+	ownDescriptors = 16
 	// There are turns for an eighth of the descriptors, within these bounds.
 	leastTurns, mostTurns = 4, 64
 	// A turn ends after so long if another ring waits.
@@ -52,6 +54,11 @@ func newSeats(a *Agent) *seats {
 func (s *seats) take(have *seat, descriptor int, dead, needy bool) bool {
 	limit, lasting, brief := s.agent.files()
 	most := limit / 2 / ringDescriptors
+	if s.agent.alone {
+		brief = limit - ownDescriptors
+		lasting = brief - cap(s.turns)*ringDescriptors
+		most = lasting / ringDescriptors
+	}
 	if !needy {
 		most -= most / 4
 	}
