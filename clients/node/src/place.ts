@@ -7,6 +7,8 @@ import type { Settings } from "./options.js";
 const SETGID = 0o2000;
 /** Its sticky bit tells a drainer that no operator has made the directory. */
 const PROVISIONAL = 0o1700;
+/** A drainer shares only the last directory, so other users must get through those above it. */
+const PASSABLE = 0o755;
 const [LISTENING, TABLE_BYTES] = ["0A", 4096];
 
 export interface Place {
@@ -77,6 +79,7 @@ function isTrusted(directory: string, port: number): boolean {
 /** Returns the start of a stem, and that of a stray's. */
 function startOfStem({ spool, nodes: [first] }: Settings): [string, string] {
   if (spool) {
+    fs.mkdirSync(dirname(resolve(spool)), { recursive: true, mode: PASSABLE });
     fs.mkdirSync(spool, { recursive: true, mode: PROVISIONAL });
     return [`${resolve(spool)}/`, ""];
   }

@@ -71,9 +71,9 @@ final class Place {
     return shared + (loopback && isTrusted(shared, Settings.portOf(first)) ? "/" : ".");
   }
 
-  private static Path provide(Path spool) throws IOException {
+  static Path provide(Path spool) throws IOException {
     if (Files.isDirectory(spool)) return spool;
-    Files.createDirectories(spool.getParent(), mode("rwx------"));
+    Files.createDirectories(spool.getParent(), mode("rwxr-xr-x")); // a drainer shares only the last directory
     try {
       return Files.setAttribute(Files.createDirectory(spool, mode("rwx------")), "unix:mode", PROVISIONAL);
     } catch (FileAlreadyExistsException e) {
