@@ -21,7 +21,7 @@ func drainRings(cfg *Config, listen *net.TCPAddr, handler *httpapi.Server) {
 	isMeant := func(ctx context.Context, address string) bool { return reaches(ctx, address, listen) }
 	places := []agent.Place{
 		{Prefix: own + ".", IsMeant: isMeant},
-		{Prefix: own + "/", IsMeant: isMeant, Provide: agent.Occupy},
+		{Prefix: own + "/", IsMeant: isMeant, Provide: agent.Occupy, Leave: agent.Vacate},
 		{Prefix: ring.SystemDirectory + "/", IsMeant: isMeant},
 	}
 	if cfg.Spool != "" {

@@ -21,6 +21,8 @@ const (
 	unusedFor = 24 * time.Hour
 )
 
+var errOnlyOwn = errors.New("only those of this user can be opened")
+
 func ownerOf(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
 
 func isStrangers(info fs.FileInfo) bool { return ownerOf(info) != 0 && ownerOf(info) != os.Geteuid() }
@@ -87,13 +89,30 @@ func Occupy(directory string) error {
 	case isStrangers(info):
 		return strangers(directory, info)
 	case ownerOf(info) != os.Geteuid():
-		return nil
+		return checkGroup(directory, info)
 	case info.Mode()&modeBits != sharedMode || int(info.Sys().(*syscall.Stat_t).Gid) != os.Getegid():
 		return share(directory, info)
 	case time.Since(info.ModTime()) > unusedFor/2:
 		return os.Chtimes(directory, time.Time{}, time.Now())
 	}
 	return nil
+}
+
+// checkGroup returns errOnlyOwn unless this process can open the rings that other users put in a directory.
+func checkGroup(directory string, info fs.FileInfo) error {
+	group := int(info.Sys().(*syscall.Stat_t).Gid)
+	if groups, _ := os.Getgroups(); group == os.Getegid() || slices.Contains(groups, group) {
+		return nil
+	}
+	return fmt.Errorf("%w, since %s has the group %d: give it and its files to this user's group", errOnlyOwn, directory, group)
+}
+
+// Vacate removes a directory that root has occupied, if it is empty. No node of another user could, and every program would go on trusting it.
+// Root has no need of it during a restart, since it can open a ring anywhere.
+func Vacate(directory string) {
+	if os.Geteuid() == 0 {
+		_ = syscall.Rmdir(directory) // it stays if it has rings
+	}
 }
 
 // RemoveUnused removes the empty directories of nodes that have long been gone.

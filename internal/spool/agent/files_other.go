@@ -23,5 +23,8 @@ func Provide(string) error { return ring.CheckDirectory("") }
 // Occupy fails as Watch does.
 func Occupy(string) error { return ring.CheckDirectory("") }
 
+// Vacate has nothing to do.
+func Vacate(string) {}
+
 // RemoveUnused finds nothing.
 func RemoveUnused() {}

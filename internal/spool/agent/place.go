@@ -22,6 +22,8 @@ type Place struct {
 	IsMeant func(ctx context.Context, address string) bool
 	// Provide, if set, makes the directory or says why it is not to be drained. It is called again and again.
 	Provide func(directory string) error
+	// Leave, if set, is called once the agent has stopped.
+	Leave func(directory string)
 }
 
 // Route returns where a ring's events are to go, or why its writer may not send any. It is asked again from time to time.

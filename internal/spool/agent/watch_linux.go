@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -71,6 +72,11 @@ func (a *Agent) Watch(places []Place, route Route) (wait func(), _ error) {
 		w.serving.Wait()
 		w.seats.announcing.Wait()
 		w.inotify.Close()
+		for _, p := range places {
+			if p.Leave != nil {
+				p.Leave(p.directory())
+			}
+		}
 	}, nil
 }
 
@@ -88,13 +94,21 @@ func (w *watcher) reconcile() {
 }
 
 func (w *watcher) tend(p *watched) error {
-	if p.Provide != nil {
-		if err := p.Provide(p.directory()); err != nil {
-			p.watch.Store(0)
-			return err
-		}
+	if p.Provide == nil {
+		return w.follow(p)
 	}
-	watch, err := syscall.InotifyAddWatch(w.raw, p.directory(), syscall.IN_MOVED_TO|syscall.IN_ONLYDIR)
+	// A directory tells nothing of its own removal while a file in it is open.
+	_, _ = syscall.InotifyAddWatch(w.raw, filepath.Dir(p.directory()), syscall.IN_DELETE|syscall.IN_ONLYDIR|syscall.IN_MASK_ADD) // retryEvery stands in
+	err := p.Provide(p.directory())
+	if err != nil && !errors.Is(err, errOnlyOwn) {
+		p.watch.Store(0)
+		return err
+	}
+	return errors.Join(err, w.follow(p))
+}
+
+func (w *watcher) follow(p *watched) error {
+	watch, err := syscall.InotifyAddWatch(w.raw, p.directory(), syscall.IN_MOVED_TO|syscall.IN_ONLYDIR|syscall.IN_MASK_ADD)
 	if p.watch.Swap(int64(watch)) == int64(watch) && err == nil && time.Since(p.listedAt) < listEvery {
 		return nil
 	}
@@ -134,6 +148,10 @@ func (w *watcher) take(watch int, mask uint32, name []byte) {
 		w.lookAtAll()
 		return
 	}
+	if mask&syscall.IN_DELETE != 0 {
+		w.provideAgain(string(name))
+		return
+	}
 	for _, p := range w.places {
 		if p.watch.Load() != int64(watch) {
 			continue
@@ -145,6 +163,15 @@ func (w *watcher) take(watch int, mask uint32, name []byte) {
 	defer w.mu.Unlock()
 	if bell := w.bells[watch]; bell != nil {
 		bell()
+	}
+}
+
+// provideAgain makes a directory that has just been removed before a program does, whose own it would be.
+func (w *watcher) provideAgain(name string) {
+	for _, p := range w.places {
+		if p.Provide != nil && filepath.Base(p.directory()) == name {
+			_ = p.Provide(p.directory()) // reconcile does so again, and lists it
+		}
 	}
 }
 
