@@ -21,7 +21,7 @@ const (
 	probePatience, answersTime = 10 * time.Second, 100 * time.Millisecond
 	// It holds up the ring for probeTime, or for half as long again as the span that it may save, up to mostHold.
 	mostHold = 5 * time.Second
-	// probeGap lies between a probe's rolls, and slowProbeGap on a line that is known to be slow.
+	// probeGap lies between the rolls of a probe that holds up the ring, and slowProbeGap between others.
 	probeGap, slowProbeGap = 20 * time.Millisecond, 100 * time.Millisecond
 	// firstProbeRoll plus its time in microseconds is the number of a probe's roll, so nothing is kept for it.
 	firstProbeRoll = 1 << 52
@@ -109,7 +109,7 @@ func (c *pumpClock) goesOn(now time.Duration) (gap time.Duration, _ bool) {
 	if !c.isProbing(now) {
 		c.probeEnds = min(c.probeEnds, now)
 	}
-	if gap = probeGap; c.holdEnds == 0 {
+	if gap = probeGap; now >= c.holdEnds {
 		gap = slowProbeGap
 	}
 	return gap, now < c.probeEnds
