@@ -285,9 +285,9 @@ func TestARestoreBeforeTheUpgradeIsFinalized(t *testing.T) {
 	u.run(0, "", "recover", "--restored", "--yes")
 	wantDoubtIn(before.Format)
 
-	// The release before would forget the identity that this one comes from, and so refuse every cursor.
+	// A new identity takes the newest format, in which the restore opens resolved marks again.
 	restart(func(n *local.Node) { u.run(0, "", "recover", "--restored", "--yes", "--data", n.Dir) })
-	wantDoubtIn(cluster.SixthFormat)
+	wantDoubtIn(cluster.Format)
 }
 
 // keepersOf returns the nodes that store a parcel's verdicts, and the others.
