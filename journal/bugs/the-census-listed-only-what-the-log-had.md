@@ -10,6 +10,6 @@
 A cursor keeps its summary as it was, so that either release can read it, and gains digests of the published and the other tables up to the newest published one. A table that leaves changes both, and one that is dropped or detached at most one. A single digest would have made each drop a break, and a list of all tables would not be short.
 A partition that is attached while empty and filled before the next look is still a break (sources-18), since the catalog can't show that it was empty.
 
-**Cost.** On 5,000 partitions and a busy machine, the quickest look took 47 ms in place of 30. It took 90 in place of 52 while it asked for each table's schema by itself. Dropping both a published and an unlogged table, or a schema's last table, while no connector runs is a needless break.
+**Cost.** On 5,000 partitions and a busy machine, the quickest look took 47 ms in place of 30. It took 90 in place of 52 while it asked for each table's schema by itself. Dropping a schema's last table while no connector runs is a needless break. So were [two drops](two-drops-were-a-break.md).
 
 **Test.** `TestTablesThatTheLogLosesAreABreakWhetherOrNotAConnectorRuns` and `TestNoStartCountsWhileAChildTableIsUnread`.

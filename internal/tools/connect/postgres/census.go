@@ -23,8 +23,10 @@ type census struct {
 	tables           map[uint32]member
 	// unread names the partitions and children of those tables whose rows the log lacks.
 	unread map[uint32]string
-	// outside has the database's other tables, unless the publication lists all of its own.
-	outside []uint32
+	// outside has the database's other tables, unless the publication lists all of its own, each with the transaction that last altered it.
+	outside map[uint32]uint32
+	// It shows all transactions before horizon, and none from unborn on.
+	horizon, unborn uint64
 	coverage
 }
 
@@ -99,9 +101,11 @@ func (db *server) takeCensus(ctx context.Context, publication string) (*census, 
 			SELECT FROM pg_depend d, pg_type t WHERE classid = 'pg_type'::regclass AND objid = reltype AND deptype = 'i' AND t.oid = reltype AND t.xmin = d.xmin AND t.cmin = d.cmin
 			AND (attached = 0 OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = m.oid AND attnum > 0 AND a.xmin = d.xmin AND a.cmin = d.cmin))))), '{}') FROM members m),
 		(SELECT coalesce(json_object_agg(oid, oid::regclass::text), '{}') FROM unread),
-		ARRAY(SELECT c.oid FROM pg_class c, publication WHERE (puballtables OR schemas <> '{}') AND c.oid >= `+firstUserOID+` AND relkind IN ('r', 'p') AND relpersistence <> 't'
-			EXCEPT SELECT oid FROM members ORDER BY 1)`,
-		[]any{publication}, &c.settings, &c.digest, &c.tables, &c.unread, &c.outside)
+		(SELECT coalesce(json_object_agg(oid, altered), '{}') FROM (SELECT c.oid, c.xmin::text::int8 AS altered FROM pg_class c, publication
+			WHERE (puballtables OR schemas <> '{}') AND c.oid >= `+firstUserOID+` AND relkind IN ('r', 'p') AND relpersistence <> 't'
+			EXCEPT SELECT oid, (SELECT xmin::text::int8 FROM pg_class WHERE oid = m.oid) FROM members m) others),
+		pg_snapshot_xmin(pg_current_snapshot())::text::int8, pg_snapshot_xmax(pg_current_snapshot())::text::int8`,
+		[]any{publication}, &c.settings, &c.digest, &c.tables, &c.unread, &c.outside, &c.horizon, &c.unborn)
 	c.coverage = coverage{c.summary(), c.rosterUpTo(slices.Max(slices.AppendSeq([]uint32{0}, maps.Keys(c.tables))))}
 	return c, err
 }
@@ -121,6 +125,8 @@ type roster struct {
 	Outside uint64 `json:"outside"`
 	Schemas uint64 `json:"schemas"`
 	Unread  uint64 `json:"unread"`
+	// Horizon is that of the census.
+	Horizon uint64 `json:"horizon"`
 }
 
 func (c *census) rosterUpTo(newest uint32) roster {
@@ -130,9 +136,9 @@ func (c *census) rosterUpTo(newest uint32) roster {
 			inside, schemas[c.tables[oid].Schema] = append(inside, oid), true
 		}
 	}
-	outside := slices.DeleteFunc(slices.Clone(c.outside), func(oid uint32) bool { return oid > newest })
+	outside := slices.DeleteFunc(slices.Sorted(maps.Keys(c.outside)), func(oid uint32) bool { return oid > newest })
 	digest := func(list any) uint64 { return xxhash.Sum64String(fmt.Sprint(list)) }
-	return roster{newest, digest(inside), digest(outside), digest(schemas), digest(slices.Sorted(maps.Keys(c.unread)))}
+	return roster{newest, digest(inside), digest(outside), digest(schemas), digest(slices.Sorted(maps.Keys(c.unread))), c.horizon}
 }
 
 // continues reports whether only harmless changes can have led from what a cursor keeps to this census.
@@ -144,7 +150,17 @@ func (c *census) continues(kept coverage) bool {
 		return len(c.unread) == 0
 	}
 	now := c.rosterUpTo(was.Newest)
-	return (now.Inside == was.Inside || now.Outside == was.Outside) && now.Schemas == was.Schemas && now.Unread == was.Unread
+	return (now.Inside == was.Inside || now.Outside == was.Outside || !c.mayHaveLeft(was)) && now.Schemas == was.Schemas && now.Unread == was.Unread
+}
+
+// mayHaveLeft reports whether a table that is outside now was altered after a roster, as one is that leaves.
+func (c *census) mayHaveLeft(was roster) bool {
+	for oid, altered := range c.outside {
+		if oid <= was.Newest && uint64(altered-uint32(was.Horizon)) < c.unborn-was.Horizon { // the catalog has only the lower half of an id
+			return true
+		}
+	}
+	return false
 }
 
 // lacksMore reports whether a table is unread that was not before. That is a break even while it is blank, since nothing will tell of its rows.

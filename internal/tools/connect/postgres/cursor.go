@@ -24,8 +24,8 @@ type cursor struct {
 	// Publication is its name.
 	Publication string `json:"publication"`
 	coverage
-	// Upgraded is the Unix time at which a reader took over from release 13add524, until a row shows that its keys had another text.
-	Upgraded int64 `json:"upgraded,omitempty"`
+	// SQLTexts says that a char(n) has no padding and a timestamp has a zone. It is false for good once release 13add524 has read the slot.
+	SQLTexts bool `json:"sql_texts,omitempty"`
 	// Seen has the kinds of events that rows have given, of the items that list no types.
 	Seen []rulebook.Unnamed `json:"seen,omitempty"`
 }
@@ -64,7 +64,7 @@ const causeRestored = "the database has gone back, as after a restore"
 
 // resume returns where to go on after a stored cursor, which may be nil, and the cause of a break, if there is one.
 func resume(stored *cursor, f found) (c cursor, cause string, _ error) {
-	if stored != nil {
+	if c.SQLTexts = true; stored != nil {
 		c = *stored
 	}
 	fork, forked := f.forks[c.Timeline]
@@ -101,8 +101,6 @@ func resume(stored *cursor, f found) (c cursor, cause string, _ error) {
 	}
 	if cause != "" || stored == nil {
 		c.coverage = f.census.coverage
-	} else if c.Roster == (roster{}) && c.Sent > 0 {
-		c.Upgraded = f.at.Unix()
 	}
 	c.Database, c.Timeline, c.Publication, c.Mapping = f.database, f.timeline, f.publication, f.mapping
 	return c, cause, nil

@@ -45,3 +45,11 @@ func TestARowFilterThatFailsWritesIsRefused(t *testing.T) {
 	}
 	known.Bug(t, broken, "the connector starts")
 }
+
+// A preview's slot ends with its connection, so it can't be advanced past the row.
+func TestAByteThatIsNoCharacterInARareEncodingStopsNoPreview(t *testing.T) {
+	db := startIn(t, "ISO_8859_7")
+	db.Exec("CREATE TABLE t (v text); CREATE PUBLICATION rove FOR ALL TABLES")
+	_, _, err := preview(t, db, "rove", "new", 1, `INSERT INTO t VALUES (E'\xff')`)
+	known.Bug(t, err, "has no equivalent")
+}

@@ -51,7 +51,7 @@ type reader struct {
 	tables map[uint32]*table
 	// described has those that have come since the last row.
 	described []*table
-	forms     map[uint32]form
+	encoders  map[uint32]encoder
 	row       row
 
 	entities, open []string
@@ -66,7 +66,7 @@ type reader struct {
 }
 
 func newReader(s *spell, p *proof) *reader {
-	r := &reader{spell: s, proof: p, tables: map[uint32]*table{}, forms: map[uint32]form{}, entities: s.mapping.Entities(), open: s.openEntities()}
+	r := &reader{spell: s, proof: p, tables: map[uint32]*table{}, encoders: map[uint32]encoder{}, entities: s.mapping.Entities(), open: s.openEntities()}
 	r.process, r.mapper.NullIsNoKey = s.process(), true
 	r.filler = delivery.Filler{Log: s.out.Log, InOrder: true, LastFields: r.row.fields}
 	r.reached = place{s.Offset, s.Last} // which nothing changes before the first mark
@@ -112,7 +112,7 @@ func (r *reader) step(ctx context.Context) error {
 	case *pglogrepl.OriginMessage:
 		r.replayed = true
 	case *pglogrepl.TypeMessage:
-		r.forms[m.DataType], err = r.db.formOfNamed(ctx, m)
+		r.encoders[m.DataType], err = r.encoderOfNamed(ctx, m)
 	case *pglogrepl.CommitMessage:
 		if last := landmarkOf(int64(m.CommitLSN), m.CommitTime); r.proof != nil {
 			r.proof.seen = last
@@ -200,12 +200,6 @@ func (r *reader) take(ctx context.Context, relation uint32, c change) (err error
 	}
 	r.row.reset(r.tables[relation], r.begin, c)
 	offset, now := int64(r.begin.FinalLSN), time.Now()
-	if r.Upgraded != 0 && now.Sub(time.Unix(r.Upgraded, 0)) < r.doubtFor && r.row.wasSpelledOtherwise(r.mapping.Entries) { // only this goroutine changes it
-		r.breakHere("a key that is made of a char(n) or a timestamp has another text than before the upgrade")
-		r.mu.Lock()
-		r.Upgraded = 0
-		r.mu.Unlock()
-	}
 	r.mu.Lock()
 	breaks, committed := r.Breaks, r.begin.CommitTime.Add(r.skew)
 	if r.replayed {
@@ -321,6 +315,7 @@ func (s *spell) preview(ctx context.Context) error {
 	defer stop()
 	context.AfterFunc(reading, s.stream.close)
 	go delivery.Every(reading, confirmInterval, nil, func() { _ = s.stream.confirm(reading, 0) }) // a failure ends the reading too
+	s.SQLTexts = true                                                                             // as for any new slot
 	r, patience := newReader(s, nil), time.AfterFunc(previewPatience, stop)
 	patience.Stop()
 	defer r.filler.Finish()

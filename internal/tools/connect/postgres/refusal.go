@@ -41,6 +41,11 @@ func (r *reader) passRefusal(ctx context.Context, failure error) error {
 		past, cause = now.end, "the slot had changes from a time with no such publication"
 	case refused.isOfData() && r.begin != nil:
 		past, cause = int64(r.begin.FinalLSN)+1, fmt.Sprintf("the server can't send the transaction at %s", r.begin.FinalLSN)
+	case refused.isOfData(): // a row filter has failed before the transaction's first row was sent
+		if past, err = r.findRefused(ctx, refused, now); err != nil || past == 0 {
+			return errors.Join(failure, err)
+		}
+		cause = fmt.Sprintf("the server can't send the transaction before %s", pglogrepl.LSN(past))
 	default:
 		return failure
 	}
@@ -57,6 +62,30 @@ func (r *reader) passRefusal(ctx context.Context, failure error) error {
 		r.skipped = fmt.Sprintf("%s: %v", cause, failure)
 	}
 	return errors.Join(fmt.Errorf("%s: %w", cause, failure), err)
+}
+
+// findRefused returns a position within the commit that the server can't send, or 0 if it can send all now.
+// The error names no commit, so this looks for the least position up to which the slot can't be read.
+func (r *reader) findRefused(ctx context.Context, refused refusal, now sighting) (int64, error) {
+	const pageHeader = 24 // which may lie before the commit's record, and is shorter than that
+	readable, unreadable := now.confirmed, now.end+1
+	for unreadable-readable > 1 {
+		middle := readable + (unreadable-readable)/2
+		err := r.db.wait(ctx, "SELECT count(*) FROM pg_logical_slot_peek_binary_changes($1, $2::text::pg_lsn, NULL, 'proto_version', '1', 'publication_names', $3)",
+			r.slot, pglogrepl.LSN(middle).String(), quote(r.publication))
+		switch {
+		case err == nil:
+			readable = middle
+		case hasCode(err, refused.Code):
+			unreadable = middle
+		default:
+			return 0, err
+		}
+	}
+	if unreadable > now.end {
+		return 0, nil
+	}
+	return unreadable + pageHeader, nil
 }
 
 // isAcknowledged reports whether the cluster has all transactions that were read whole.

@@ -65,3 +65,20 @@ func TestASlotThatIsOlderThanItsPublicationStopsNoSource(t *testing.T) {
 	s.take("missed", "paid")
 	s.want(map[string]int{"missed approved-first unsure": 1})
 }
+
+func TestARowFilterThatFailsOnATransactionsFirstRowStopsNoSource(t *testing.T) {
+	t.Parallel()
+	db := pgtest.StartLogical(t, invoiceSchema)
+	if db.Version() < 15 {
+		t.Skip("this server has no row filters")
+	}
+	db.Exec("ALTER TABLE invoices REPLICA IDENTITY FULL; ALTER PUBLICATION rove SET TABLE invoices WHERE (1 / (length(order_id) - 3) < 9)")
+	s := startShopOn(t, db, orderRules, invoiceTypes)
+	s.stop()
+	s.take("before", "paid")
+	s.db.Exec("INSERT INTO invoices (order_id, status) VALUES ('odd', 'approved'), ('skipped', 'approved')")
+	s.db.Exec("INSERT INTO invoices (order_id, status) VALUES ('skipped', 'paid')")
+	s.take("after", "approved", "paid")
+	s.connector = connecttest.Start(t, s.mapping, s.cluster.URLs()...)
+	s.want(map[string]int{"before approved-first violated": 1, "skipped approved-first unsure": 1, "after approved-first satisfied": 1})
+}

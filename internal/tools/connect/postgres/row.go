@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/tools/connect/mapping"
 )
 
 // inputNames are what CEL can read of a row.
@@ -38,7 +36,7 @@ type column struct {
 	// identifies says that it is a part of the replica identity, which is all that the log has of an old row.
 	// partly says that it is none in some partition, whose old rows have null for it.
 	identifies, partly bool
-	form
+	encode             encoder
 }
 
 func (r *reader) describe(ctx context.Context, m *pglogrepl.RelationMessage) (err error) {
@@ -48,12 +46,12 @@ func (r *reader) describe(ctx context.Context, m *pglogrepl.RelationMessage) (er
 		t.narrow = former.narrow
 	}
 	for _, c := range m.Columns {
-		t.columns = append(t.columns, column{name: c.Name, member: append(text(c.Name), ':'), identifies: c.Flags&1 != 0, form: r.forms[c.DataType]})
+		t.columns = append(t.columns, column{name: c.Name, member: append(text(c.Name), ':'), identifies: c.Flags&1 != 0, encode: r.encoders[c.DataType]})
 		if last := &t.columns[len(t.columns)-1]; last.encode == nil {
-			if last.form, err = r.db.formOf(ctx, c.DataType); err != nil {
+			if last.encode, err = r.encoderOf(ctx, c.DataType); err != nil {
 				return err
 			}
-			r.forms[c.DataType] = last.form
+			r.encoders[c.DataType] = last.encode
 		}
 	}
 	withheld, err := r.db.withheldColumns(ctx, r.publication, t.id)
@@ -188,17 +186,6 @@ func (c *column) appendValue(b []byte, value *pglogrepl.TupleDataColumn) []byte 
 		}
 	}
 	return append(b, rules.UnknownJSON...)
-}
-
-// wasSpelledOtherwise reports whether release 13add524 gave another text for a value of the row that a key may be made of.
-func (r *row) wasSpelledOtherwise(entries []*mapping.Entry) bool {
-	for i, c := range r.columns {
-		if value := cmp.Or(r.newValue(i), r.oldValue(i)); c.respelled != nil && value != nil && c.respelled(value.Data) &&
-			slices.ContainsFunc(entries, func(e *mapping.Entry) bool { return strings.Contains(e.Fields["key"].Text(), c.name) }) {
-			return true
-		}
-	}
-	return false
 }
 
 // explain adds the remedy to a failure that names a column which the log lacks.

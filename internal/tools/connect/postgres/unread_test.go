@@ -17,12 +17,13 @@ func TestTablesThatTheLogLosesAreABreakWhetherOrNotAConnectorRuns(t *testing.T) 
 		breaks bool
 	}
 	const schema = `CREATE SCHEMA shop; CREATE TABLE shop.a AS SELECT 1 n; CREATE TABLE shop.b AS SELECT 1 n; CREATE TABLE shop.c AS SELECT 1 n; CREATE UNLOGGED TABLE cache (n int);
-		CREATE TABLE old_child () INHERITS (shop.a);`
+		CREATE TABLE shop.d AS SELECT 1 n; CREATE UNLOGGED TABLE spare (n int); CREATE TABLE old_child () INHERITS (shop.a);`
 	for tables, steps := range map[string][]step{
 		"ALL TABLES": {
 			{"down DROP TABLE cache", false},
 			{"down DROP TABLE shop.b; CREATE UNLOGGED TABLE scratch AS SELECT 1", false},
 			{"down ALTER TABLE invoices DETACH PARTITION small; CREATE TABLE child () INHERITS (shop.a)", false},
+			{"down DROP TABLE shop.d, spare", false},
 			{"down ALTER TABLE shop.c SET UNLOGGED", true},
 			{"GRANT USAGE ON SCHEMA shop TO reader", false},
 			{"ALTER SCHEMA shop RENAME TO store", true},

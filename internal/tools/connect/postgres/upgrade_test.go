@@ -4,30 +4,42 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgtype"
-
-	"rove.example/rove/internal/tools/connect/mapping"
 )
 
-func TestAnEarlierReleasesCursorBreaksOnlyAtAKeyWhoseTextChanges(t *testing.T) {
+func TestASlotKeepsTheTextsThatItBeganWith(t *testing.T) {
 	t.Parallel()
+	const (
+		former   = `{"offset":200,"database":"d","timeline":1,"sent":150,"publication":"p","published":"summary"}`
+		asBefore = `"A1 ""2026-02-03T04:05:06""2026-02-03T04:05:06Z"`
+	)
 	now := &census{coverage: coverage{"summary", roster{Newest: 1}}}
-	stored := parseCursor(`{"offset":200,"database":"d","timeline":1,"sent":150,"publication":"p","published":"summary"}`)
-	c, cause, err := resume(stored, found{lineage: lineage{"d", 1, nil}, sighting: sighting{census: now, at: time.Now(), confirmed: 200, end: 300}, publication: "p"})
-	if err != nil || cause != "" || !now.continues(c.coverage) || c.Upgraded == 0 {
-		t.Errorf("%s, %q, %v", &c, cause, err)
-	}
-	m, err := mapping.Parse(`{log: true, events: [{entity: e, key: new.number, type: op}]}`, inputNames)
-	if err != nil {
-		t.Fatal(err)
-	}
-	padded := builtinForms[pgtype.BPCharOID]
-	r := row{table: &table{columns: []column{{name: "number", form: padded}, {name: "currency", form: padded}}}}
-	for want, number := range map[bool]string{false: "A12", true: "A1 "} {
-		r.new = &pglogrepl.TupleData{Columns: []*pglogrepl.TupleDataColumn{{Data: []byte(number)}, {Data: []byte("kr ")}}}
-		if got := r.wasSpelledOtherwise(m.Entries); got != want {
-			t.Errorf("%q gives %v", number, got)
+	for _, c := range []struct {
+		stored, want string
+		slotIsLost   bool
+	}{{former, asBefore, false}, {former, asBefore, true}, {"", `"A1""2026-02-03T04:05:06Z""2026-02-03T04:05:06Z"`, false}} {
+		f := found{lineage: lineage{"d", 1, nil}, sighting: sighting{census: now, at: time.Now(), confirmed: 200, end: 300}, publication: "p", blank: true, made: c.slotIsLost}
+		for range 2 {
+			next, cause, err := resume(parseCursor(c.stored), f)
+			if err != nil || (cause != "") != c.slotIsLost || !now.continues(next.coverage) {
+				t.Fatalf("%s, %q, %v", &next, cause, err)
+			}
+			r := &reader{spell: &spell{cursor: next}}
+			var got []byte
+			for _, value := range []struct {
+				oid  uint32
+				text string
+			}{{pgtype.BPCharOID, "A1 "}, {pgtype.TimestampOID, "2026-02-03 04:05:06"}, {pgtype.TimestamptzOID, "2026-02-03 04:05:06+00"}} {
+				encode, err := r.encoderOf(t.Context(), value.oid)
+				if err != nil {
+					t.Fatal(err)
+				}
+				got, _ = encode(got, []byte(value.text))
+			}
+			if string(got) != c.want {
+				t.Errorf("the cursor %s gives %s, want %s", c.stored, got, c.want)
+			}
+			c.stored = next.String()
 		}
 	}
 }

@@ -20,57 +20,53 @@ import (
 // encoder appends as JSON a value that the server has written as text. It reports false if JSON can't hold it.
 type encoder func(b, text []byte) (_ []byte, ok bool)
 
-// form is how a type's values are read.
-type form struct {
-	encode encoder
-	// respelled, if set, reports whether release 13add524 gave a value another text.
-	respelled func(text []byte) bool
+var builtinEncoders = map[uint32]encoder{
+	pgtype.BoolOID: appendBool, pgtype.ByteaOID: appendBytes, pgtype.JSONOID: appendJSON, pgtype.JSONBOID: appendJSON,
+	pgtype.Int2OID: appendNumber, pgtype.Int4OID: appendNumber, pgtype.Int8OID: appendNumber, pgtype.OIDOID: appendNumber,
+	pgtype.NumericOID: appendNumber, pgtype.Float4OID: appendNumber, pgtype.Float8OID: appendNumber,
+	pgtype.TimestamptzOID: appendTimestamp, pgtype.TimestampOID: appendTimestamp, pgtype.BPCharOID: appendPadded,
 }
 
-var builtinForms = map[uint32]form{
-	pgtype.BoolOID: {encode: appendBool}, pgtype.ByteaOID: {encode: appendBytes}, pgtype.JSONOID: {encode: appendJSON}, pgtype.JSONBOID: {encode: appendJSON},
-	pgtype.Int2OID: {encode: appendNumber}, pgtype.Int4OID: {encode: appendNumber}, pgtype.Int8OID: {encode: appendNumber}, pgtype.OIDOID: {encode: appendNumber},
-	pgtype.NumericOID: {encode: appendNumber}, pgtype.Float4OID: {encode: appendNumber}, pgtype.Float8OID: {encode: appendNumber},
-	pgtype.TimestamptzOID: {encode: appendTimestamp},
-	pgtype.TimestampOID:   {appendTimestamp, func(text []byte) bool { return len(text) > 0 }},
-	pgtype.BPCharOID:      {appendPadded, func(text []byte) bool { return bytes.HasSuffix(text, []byte(" ")) }},
-}
+// formerEncoders take their place for a slot that release 13add524 has read, whose mapping, rules and live keys expect that release's texts.
+var formerEncoders = map[uint32]encoder{pgtype.TimestampOID: appendZoneless, pgtype.BPCharOID: appendText}
 
-// formOf sees through domains. A type that JSON has no form for gives its text.
-func (db *server) formOf(ctx context.Context, oid uint32) (form, error) {
-	if f, found := builtinForms[oid]; found {
-		return f, nil
+// encoderOf sees through domains. A type that JSON has no form for gives its text.
+func (r *reader) encoderOf(ctx context.Context, oid uint32) (encoder, error) {
+	if former := formerEncoders[oid]; former != nil && !r.SQLTexts { // which no spell changes once it reads
+		return former, nil
+	} else if builtin := builtinEncoders[oid]; builtin != nil {
+		return builtin, nil
 	}
 	var base, element uint32
 	var delimiter string
-	err := db.ask(ctx, `SELECT typbasetype, CASE WHEN typoutput = 'array_out'::regproc THEN typelem ELSE 0 END, typdelim::text FROM pg_type WHERE oid = $1`,
+	err := r.db.ask(ctx, `SELECT typbasetype, CASE WHEN typoutput = 'array_out'::regproc THEN typelem ELSE 0 END, typdelim::text FROM pg_type WHERE oid = $1`,
 		[]any{oid}, &base, &element, &delimiter)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
-		return form{encode: appendUnknown}, nil
+		return appendUnknown, nil
 	case err != nil:
-		return form{}, err
+		return nil, err
 	case base != 0:
-		return db.formOf(ctx, base)
+		return r.encoderOf(ctx, base)
 	case element != 0 && len(delimiter) == 1:
-		each, err := db.formOf(ctx, element)
-		return form{encode: func(b, text []byte) ([]byte, bool) { return appendArray(b, text, delimiter[0], each.encode) }}, err
+		each, err := r.encoderOf(ctx, element)
+		return func(b, text []byte) ([]byte, bool) { return appendArray(b, text, delimiter[0], each) }, err
 	}
-	return form{encode: appendText}, nil
+	return appendText, nil
 }
 
-// formOfNamed takes the stream's message for a type, which names its base as of the rows that follow. The catalog may have lost the type since.
-func (db *server) formOfNamed(ctx context.Context, m *pglogrepl.TypeMessage) (form, error) {
+// encoderOfNamed takes the stream's message for a type, which names its base as of the rows that follow. The catalog may have lost the type since.
+func (r *reader) encoderOfNamed(ctx context.Context, m *pglogrepl.TypeMessage) (encoder, error) {
 	if m.Namespace != "" && !strings.HasPrefix(m.Name, "_") { // which is neither built in nor an array
-		return form{encode: appendText}, nil
+		return appendText, nil
 	}
 	oid := m.DataType
 	if m.Namespace == "" {
-		if err := db.ask(ctx, `SELECT coalesce((SELECT oid FROM pg_type WHERE typname = $1 AND typnamespace = 'pg_catalog'::regnamespace), $2)`, []any{m.Name, oid}, &oid); err != nil {
-			return form{}, err
+		if err := r.db.ask(ctx, `SELECT coalesce((SELECT oid FROM pg_type WHERE typname = $1 AND typnamespace = 'pg_catalog'::regnamespace), $2)`, []any{m.Name, oid}, &oid); err != nil {
+			return nil, err
 		}
 	}
-	return db.formOf(ctx, oid)
+	return r.encoderOf(ctx, oid)
 }
 
 func appendUnknown(b, _ []byte) ([]byte, bool) { return b, false }
@@ -110,6 +106,14 @@ func appendTimestamp(b, text []byte) ([]byte, bool) {
 	}
 	b = append(append(append(b, '"'), day...), 'T')
 	return append(append(b, bytes.TrimSuffix(clock, []byte("+00"))...), `Z"`...), true
+}
+
+func appendZoneless(b, text []byte) ([]byte, bool) {
+	b, ok := appendTimestamp(b, text)
+	if zoneless, zoned := bytes.CutSuffix(b, []byte(`Z"`)); zoned {
+		b = append(zoneless, '"')
+	}
+	return b, ok
 }
 
 func appendBytes(b, text []byte) ([]byte, bool) {
