@@ -12,4 +12,4 @@ PostgreSQL's log leaves out an unchanged value that is stored out of line, gener
 
 Every release takes a string with half a surrogate pair as present and with no value, so nodes, archives and `rove check` need no change. A bare string would not do, since `has(s.hold.reason)` is false on a string. It is unknown on a list, so the value is `["unknown\udc00"]`.
 
-A rule can't read an object that holds such a value as a whole. A mapping must, as in `attrs: new` or `old == null`, so its expressions see an object whose unknown members are errors.
+Mappings and rules also read a row as a whole, as in `attrs: new` or `p.old != null`, so CEL sees an object whose unknown members are errors.

@@ -26,9 +26,10 @@ type Coverage struct {
 	gaps []cluster.Span // in order, and apart
 	// Any event may be missing after through, and up to begun unless that is 0.
 	begun, through time.Duration
-	// losses has the times in which a process that was given up may have run.
-	losses []cluster.Span
-	breaks []logBreak
+	// losses has the times in which a process that was given up may have run, in the order of silences, which has when each was last heard.
+	losses   []cluster.Span
+	silences []time.Duration
+	breaks   []logBreak
 	// retentions are in order. No key was forgotten sooner than leastMemory after its last event.
 	retentions  []retention
 	leastMemory time.Duration
@@ -72,9 +73,16 @@ func (c *Coverage) AddGap(from, to time.Time) {
 // AddBeginning is AddGap for the time before an archive began. It marks no key, since every key that was live then would get a mark.
 func (c *Coverage) AddBeginning(to time.Time) { c.begun = max(c.begun, clockOf(to)+clockSlack) }
 
-// AddLoss says that a process was given up with the events that it may have emitted between two times.
-func (c *Coverage) AddLoss(from, to time.Time) {
-	c.losses = append(c.losses, cluster.Span{From: clockOf(from), To: clockOf(to)})
+// AddLoss says that a process was given up with the events that it may have emitted between two times, and when it was last heard.
+func (c *Coverage) AddLoss(from, heard, to time.Time) {
+	i, _ := slices.BinarySearch(c.silences, clockOf(heard))
+	c.losses, c.silences = slices.Insert(c.losses, i, cluster.Span{From: clockOf(from), To: clockOf(to)}), slices.Insert(c.silences, i, clockOf(heard))
+}
+
+// lossesAt leaves out the processes that were still heard after a time, so that a doubt could settle then.
+func (c *Coverage) lossesAt(due time.Duration) []cluster.Span {
+	count, _ := slices.BinarySearch(c.silences, due+clockSlack)
+	return c.losses[:count]
 }
 
 func (c *Coverage) firstEnding(from time.Duration) int {

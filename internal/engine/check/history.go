@@ -321,7 +321,7 @@ func (h *History) expire(until, heard time.Duration) {
 			hearing := cluster.Heard{Through: heard - 1, Proofs: h.exposure.proofsAt(j.rules.Name, due)}
 			hindrance, settled := h.hindsight.hindrance(due)
 			if !settled { // after a loss, the cluster would have settled nothing more on the key
-				hearing.Lost = h.exposure.losses
+				hearing.Lost = h.exposure.lossesAt(due)
 				j.presumes = j.presumes || m.DoubtedAt() != 0 && due+h.Timeouts.Pending > h.exposure.through
 			}
 			switch {

@@ -49,6 +49,11 @@ func (ev *Evaluator) equals(a, b ref.Val) ref.Val {
 	if !ev.spend(comparisonWork(a)) {
 		return types.WrapErr(errStopped)
 	}
+	if types.IsError(a) { // which is a member of a partial object
+		return a
+	} else if types.IsError(b) {
+		return b
+	}
 	if isVague(a) || isVague(b) {
 		return relateVaguely(Equal, a, b)
 	}
@@ -85,6 +90,7 @@ func (ev *Evaluator) equalLists(a, b traits.Lister) ref.Val {
 }
 
 func (ev *Evaluator) equalMaps(a, b traits.Mapper) ref.Val {
+	var result ref.Val = types.True
 	for keys := a.Iterator(); keys.HasNext() == types.True; {
 		key := keys.Next()
 		ev.Read += comparisonWork(key)
@@ -93,11 +99,15 @@ func (ev *Evaluator) equalMaps(a, b traits.Mapper) ref.Val {
 			return types.False
 		}
 		own, _ := a.Find(key)
-		if same := ev.equals(own, other); same != types.True {
+		switch same := ev.equals(own, other); {
+		case same == types.True:
+		case types.IsError(own) || types.IsError(other): // a later member may still differ
+			result = same
+		default:
 			return same
 		}
 	}
-	return types.True
+	return result
 }
 
 func (ev *Evaluator) differs(a, b ref.Val) ref.Val {
@@ -138,13 +148,13 @@ func (ev *Evaluator) isInList(item ref.Val, list traits.Lister) ref.Val {
 }
 
 // roomAfter returns how many bytes are left once v is written out, with each part as often as it occurs.
-// The result is negative if v does not fit or needs the hour of a date, or if the evaluator is stopped.
+// The result is negative if v does not fit, has an unknown member or needs the hour of a date, or if the evaluator is stopped.
 func (ev *Evaluator) roomAfter(v ref.Val, room int64) int64 {
 	size := itemBytes + textLength(v)
 	if r, ok := v.(rational); ok {
 		size += r.bytes()
 	}
-	if x, ok := v.(*vague); ok && x.day == 0 || !ev.spend(size) {
+	if x, ok := v.(*vague); ok && x.day == 0 || types.IsError(v) || !ev.spend(size) {
 		return -1
 	}
 	room -= size

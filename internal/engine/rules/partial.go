@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"strings"
+
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/common/types/traits"
@@ -23,10 +25,22 @@ func parseInput(raw []byte) Value {
 	if v := ParseValue(raw); !v.Missing() || len(raw) == 0 || raw[0] != '{' {
 		return v
 	}
+	return valueOf(boxPartial(raw))
+}
+
+// inexactValue is missing. If it is an object with an unknown member, it keeps its text, so that CEL can ask for what does not hang on that.
+func inexactValue(text string) Value {
+	if text[0] != '{' || !strings.Contains(text, UnknownJSON) || strings.Contains(text, dateMark) {
+		return Value{}
+	}
+	return Value{text: text}
+}
+
+func boxPartial(raw []byte) ref.Val {
 	var items []ref.Val
 	for name, member := range event.Members(raw) {
 		items = append(items, types.String(name), new(ParseValue(member)).box())
 	}
 	members, _ := boxMembers(items).(traits.Mapper) // its keys are strings
-	return valueOf(partial{members, raw})
+	return partial{members, raw}
 }

@@ -70,7 +70,7 @@ func ParseValue(raw []byte) Value {
 		return boolValue(false)
 	case text[0] == '{' || text[0] == '[' || text[0] == 'n':
 		if mayBeInexact(text) && !isExact(raw) {
-			return Value{}
+			return inexactValue(text)
 		}
 		if strings.Contains(text, dateMark) {
 			return Value{number: number{kindJSON, dateBits}, text: text}
@@ -108,7 +108,7 @@ func (ev *Evaluator) ParseValues(b []byte, n int, expanded bool) []Value {
 	values, r := make([]Value, n), codec.NewReader(b)
 	for i := range values {
 		values[i] = ev.Parse(r.Bytes())
-		if values[i].kind == kindJSON && !expanded {
+		if (values[i].kind == kindJSON || values[i].Missing() && values[i].text != "") && !expanded {
 			values[i].extras().fleeting = true
 		}
 	}
@@ -252,6 +252,10 @@ func (v *Value) box() ref.Val {
 		}
 	case kindOther:
 		return v.more.boxed
+	case kindMissing:
+		if v.text != "" {
+			return boxPartial(codec.Unview(v.text))
+		}
 	default:
 	}
 	return v.number.box()

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -68,12 +69,29 @@ func (b *Backtest) weighGaps(jobs []job) {
 		}
 		for i := range b.lostProcesses {
 			at := time.UnixMilli(b.lostProcesses[i].UnixMilli)
-			coverage.AddLoss(p.earliest(at).Add(-b.verdictLag()), p.latest(at))
+			from := p.earliest(at).Add(-b.verdictLag())
+			heard := from
+			if told, found := lastHeard(&b.lostProcesses[i]); found {
+				heard = p.earliest(told)
+			}
+			coverage.AddLoss(earlier(from, heard), heard, p.latest(at))
 		}
 		b.archive.addBreaks(p, coverage)
 		p.addRetentions(coverage)
 		b.coverage = append(b.coverage, coverage)
 	}
+}
+
+var lastHeardAt = regexp.MustCompile(`, last heard at (\S+Z), has vanished`)
+
+// lastHeard reads a lost process's verdict, whose message lacks that time if the service has a long name.
+func lastHeard(v *verdict.Verdict) (_ time.Time, found bool) {
+	match := lastHeardAt.FindStringSubmatch(v.Message)
+	if match == nil {
+		return time.Time{}, false
+	}
+	at, err := time.Parse(time.RFC3339, match[1])
+	return at, err == nil
 }
 
 // reportLosses is due once all keys are judged.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
@@ -90,12 +91,23 @@ func TestNoFilterHidesALossThatAJudgedKeySpans(t *testing.T) {
 func TestNoDoubtSettlesBesideALoss(t *testing.T) {
 	t.Parallel()
 	const inGap = "map[order dropped:2 rove.archive dropped:1]"
+	lostAfter := func(life time.Duration) func(r *recording) {
+		heard := minutes(10).Add(life)
+		notice := event.Vanished("office.1", heard)
+		var m monitor.Monitor
+		must(t, m.Load(new(rules.Set).Entity(notice.Entity), notice.Key, nil))
+		m.Fold(&notice, time.Second, time.Second)
+		v := m.Verdicts()[0].Clone()
+		return func(r *recording) { r.give(heard.Add(30*time.Second), v) }
+	}
 	for _, c := range []struct {
 		lose func(r *recording)
 		want string
 	}{
 		{func(r *recording) { r.give(minutes(20), lostProcess) }, "map[order no_match:1 rove.process dropped:1]"},
 		{func(r *recording) { r.give(minutes(10).Add(30*time.Second), lostProcess) }, "map[order unsure:1 rove.process dropped:1]"},
+		{lostAfter(3 * time.Second), "map[order unsure:1 rove.process dropped:1]"},
+		{lostAfter(10 * time.Second), "map[order no_match:1 rove.process dropped:1]"},
 		{func(r *recording) { r.addGap(Gap{verdicts, minutes(10).Add(20 * time.Second), minutes(11), "expiry"}) }, inGap},
 		{func(r *recording) { r.Resume.VerdictsAt = minutes(9) }, inGap},
 	} {
