@@ -111,7 +111,7 @@ func appendTimestamp(b, text []byte) ([]byte, bool) {
 func appendZoneless(b, text []byte) ([]byte, bool) {
 	b, ok := appendTimestamp(b, text)
 	if zoneless, zoned := bytes.CutSuffix(b, []byte(`Z"`)); zoned {
-		b = append(zoneless, '"')
+		return append(zoneless, '"'), ok
 	}
 	return b, ok
 }
