@@ -6,8 +6,8 @@
 
 **Cause.** Heirs repeated the node's last word only while the others waited for that node, which is 2 s. They also stopped once it was back, though its new process knew nothing of the keys.
 
-**Fix.** Heirs hold the keys and shards that a last word names for the whole lease. Other keys wait no longer than before.
+**Fix.** Heirs hold the keys and shards that a last word names until a lease has passed since each one's event arrived. Other keys wait no longer than before.
 
-**Cost.** The lease runs from the node's stop, so a key that it had refused earlier is held for up to 6 s more.
+**A wrong first fix** ran the lease from the node's stop. Keys that full disks had refused ten seconds before were then held 6 s more, and `TestTimeoutsArePromptThroughFullDisksAPowerCutAndADrain` saw a timeout 12.4 s late. A last word does not say when a key was last refused, so an event that first came over 6 s ago gets only the 2 s, as it always did.
 
 **Test.** `TestAnAnswerThatAStoppingNodeHasRefusedHoldsItsKeyForTheWholeLease`.

@@ -3,6 +3,7 @@ package watermark
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
@@ -10,7 +11,7 @@ import (
 
 // A node that stops on plan turns senders away in its last moments, so its silence holds all keys for limits.DeadlineGrace.
 // Its heirs spare the others that wait: they repeat its last word, which names only the keys that it has refused.
-// Those keep their limits.RefusedLease, of which its next process knows nothing.
+// Those keep limits.RefusedLease from their arrival, of which its next process knows nothing.
 
 // Farewell is due once this node refuses no more events, since no sender can reach it.
 func (n *Node) Farewell(m Moment) {
@@ -50,7 +51,17 @@ func (r *rounds) repeatLastWords(w *Word, m Moment) {
 		case m.Now-last.round <= limits.DeadlineGrace && !m.View.Node(id).Working():
 			w.merge(last)
 		default:
-			w.mark.merge(&mark{through: never, unread: never, shards: last.shards, keys: last.keys})
+			holdSince(&w.shards, last.shards, m.Now-limits.RefusedLease)
+			holdSince(&w.keys, last.keys, m.Now-limits.RefusedLease)
+		}
+	}
+}
+
+// holdSince adds the holds whose events arrived after a horizon.
+func holdSince[K comparable](to *map[K]time.Duration, holds map[K]time.Duration, horizon time.Duration) {
+	for k, since := range holds {
+		if since >= horizon {
+			lower(to, k, since)
 		}
 	}
 }
