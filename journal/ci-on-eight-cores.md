@@ -21,3 +21,5 @@
 **What lost.** Cores of its own for each lane: on eight, a lane gets two or three, and five real nodes under load need more for a moment. Folders in memory would make syncs free and the fault tests weaker.
 
 **A test that assumed too much.** `TestATryThatTheClusterNeverTookDecidesNoBacktest` took a refused post for one that is never stored, which is not promised. It now looks the keys up, and sets its case up again if they exist.
+
+**The result.** On eight otherwise idle cores, a clean clone of `9cff66d9` took about 35 minutes. One test failed, for [a bug of the libraries](bugs/a-steady-writer-kept-its-block-in-memory.md). The simulator was the dearest stage, with 4,200 s of CPU, and ended after 28 minutes. An earlier run beside other work, at a load of 100, starved a scenario and two upgrades, so CI needs its machine to itself.

@@ -395,3 +395,23 @@ func TestNoticesLeaveTheBufferToEvents(t *testing.T) {
 		})
 	})
 }
+
+func TestASteadyWriterMovesItsBlockOnceThereIsRoom(t *testing.T) {
+	inEachPump(t, func(t *testing.T, command []string) {
+		node, spool := streamtest.Start(t, 1), smallSpool(t, 4<<20)
+		empty := fill(t, spool, 1<<20)
+		node.Drain(t, spool)
+		a := startAgent(t, command, "ROVE_SPOOL="+spool)
+		emitOn(t, a, "cramped")
+		await(t, "the event", func() bool { return hasKey(node, "cramped") })
+		await(t, "the block's move to the file", func() bool {
+			emitOn(t, a, "roomy")
+			if empty != nil {
+				empty()
+				empty = nil
+			}
+			time.Sleep(150 * time.Millisecond) // which is less than a tick
+			return hasHeader(spool, func(h ring.Header) bool { return !h.InMemory })
+		})
+	})
+}

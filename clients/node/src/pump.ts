@@ -165,6 +165,7 @@ export class Pump implements Keeper {
     const [local, ring, rested, before] = [this.#local, this.#ring, this.#stride > 1, this.#stored];
     this.#stride = 1;
     if (!local || this.#lines.length > 1 || local.waited !== undefined) return false;
+    if (this.#ring.inMemory > 0) return false; // only an answer shows that its block may move
     if (this.#want > ring.progress.settled) return false;
     ring.look();
     this.#stored = ring.progress.free + ring.progress.acked;
@@ -278,6 +279,7 @@ export class Pump implements Keeper {
     const { settled, read, room } = this.#ring.take(payload);
     [line.waited, line.sent, line.room] = [undefined, Math.max(line.sent, read), room];
     if (settled > before || this.ledger.isSettled) this.#rota.failures = 0;
+    if (this.ledger.isSettled) this.#ring.storeBlocks(); // by the next tick, a steady writer has emitted again
     if (line === this.#local) this.#hangUp(this.#dialled);
   }
 

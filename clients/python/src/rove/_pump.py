@@ -218,6 +218,8 @@ class Pump:
         self._stride = 1
         if not local or len(self._lines) > 1 or local.waited is not None or self._want > ring.progress.settled:
             return False
+        if self._ring.in_memory:  # only an answer shows that its block may move
+            return False
         ring.look()
         before, self._stored = self._stored, ring.progress.free + ring.progress.acked
         if ring.progress.free < ring.tail and self._stored > before:
@@ -340,6 +342,8 @@ class Pump:
         line.waited, line.sent, line.room = None, max(line.sent, progress.read), progress.room
         if progress.settled > settled or self._ledger.is_settled:
             self._rota.failures = 0
+        if self._ledger.is_settled:  # by the next tick, a steady writer has emitted again
+            self._ring.store_blocks()
         if line is self._local:
             self._hang_up(self._dialled)
 

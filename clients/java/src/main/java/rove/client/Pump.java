@@ -173,6 +173,7 @@ final class Pump implements Line.Keeper {
     boolean rested = stride > 1;
     stride = 1;
     if (local == null || lines.size() > 1 || local.waited >= 0 || want > ring.progress.settled()) return false;
+    if (ring.inMemory > 0) return false; // only an answer shows that its block may move
     ring.look();
     long before = stored;
     stored = ring.progress.free() + ring.progress.acked();
@@ -340,6 +341,7 @@ final class Pump implements Line.Keeper {
     line.sent = Math.max(line.sent, told.read());
     line.room = told.room();
     if (told.settled() > before || ledger.isSettled()) rota.failures = 0;
+    if (ledger.isSettled()) ring.storeBlocks(); // by the next tick, a steady writer has emitted again
     if (line == local && line != line()) hangUp(dialled());
   }
 }
