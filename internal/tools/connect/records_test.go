@@ -191,7 +191,8 @@ func TestNoMappingAnswersForARecordThatAnotherMayYetRead(t *testing.T) {
 
 func TestAnEntityThatCatchesUpLeavesOutAbortedRecordsAndFindsDeletedOnes(t *testing.T) {
 	t.Parallel()
-	cluster, kafka := localtest.Start(t, "{entity: gift, rules: [{name: none, never: sent}]}"), connecttest.StartKafka(t, 2)
+	const giftRules = "{entity: gift, rules: [{name: none, never: sent}]}"
+	cluster, kafka := localtest.Start(t, giftRules), connecttest.StartKafka(t, 2)
 	producer := kafka.Client(kgo.TransactionalID("shop"), kgo.RecordPartitioner(kgo.ManualPartitioner()))
 	write := func(partition int32, key string, n int, commit bool) {
 		r := step(key, n)
@@ -212,7 +213,8 @@ func TestAnEntityThatCatchesUpLeavesOutAbortedRecordsAndFindsDeletedOnes(t *test
 	first.Stop()
 	check(t, kafka.DeleteRecords(connecttest.Topic, 1, 5))
 
-	_, err := cluster.Nodes[0].Client().PutRules(t.Context(), []byte(countingRules+"    unordered: ignore"))
+	// The first connector may have stopped before it heard that a gift was stored, so the next may send that again.
+	_, err := cluster.Nodes[0].Client().PutRules(t.Context(), []byte(countingRules+"    unordered: ignore\n---\n"+giftRules))
 	check(t, err)
 	connecttest.Start(t, mapping, cluster.URLs()...)
 	kafka.AwaitCommitted()
