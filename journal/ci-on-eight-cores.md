@@ -24,4 +24,4 @@
 
 **The result.** On eight otherwise idle cores, a clean clone of `9cff66d9` took about 35 minutes. One test failed, for [a bug of the libraries](bugs/a-steady-writer-kept-its-block-in-memory.md). The simulator was the dearest stage, with 4,200 s of CPU, and ended after 28 minutes. An earlier run beside other work, at a load of 100, starved a scenario and two upgrades, so CI needs its machine to itself.
 
-A run of `64423b8c` then failed two tests under the race detector. `TestAnEntityThatCatchesUpLeavesOutAbortedRecordsAndFindsDeletedOnes` removed the rules of an entity whose events the second connector had to send again, by its log, and now keeps them. In `TestRandomLoansLoseNothingAndCountEachEventOnce`, seed 4, a `Flush` waited 30 s for the reports of 50 refused events. That is not traced, the test is unchanged, and it can fail CI again.
+A run of `64423b8c` then failed two tests under the race detector. `TestAnEntityThatCatchesUpLeavesOutAbortedRecordsAndFindsDeletedOnes` removed the rules of an entity whose events the second connector had to send again, by its log, and now keeps them. In `TestRandomLoansLoseNothingAndCountEachEventOnce`, seed 4, a `Flush` waited 30 s for the reports of 50 refused events. [A lost wake-up](bugs/a-recalled-loan-woke-no-flush.md) would explain that.

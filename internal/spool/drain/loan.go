@@ -192,6 +192,7 @@ func (s *Drainer) recall(late bool) {
 	from := s.ledger.read
 	s.mu.Unlock()
 	s.config.Borrower.Recall(from)
+	s.ring.Progressed() // if the borrower has just settled all, no answer follows that would end a flush
 	if l.calm = min(2*max(l.calm, minCalm), maxCalm); now-l.since > 2*l.calm {
 		l.calm = minCalm
 	}
