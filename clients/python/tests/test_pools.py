@@ -23,7 +23,10 @@ def signal_aside(pipe): threading.Thread(target=lambda: pipe.recv() or signal.ra
 def in_flow(work, key, *tokens):
     with client.flow(*tokens): work(key); return client.export()
 def delegate(key): child = context.Process(target=pay, args=[key]); child.start(), child.join()
-def close_tables(): [os.close(int(f.name)) for f in os.scandir("/proc/self/fd") if "rove-children" in os.readlink(f)]
+def is_table(descriptor):
+    try: return "rove-children" in os.readlink(descriptor)
+    except FileNotFoundError: return False  # Another thread has closed it since the listing.
+def close_tables(): [os.close(int(f.name)) for f in os.scandir("/proc/self/fd") if is_table(f)]
 def delegate_as_daemon(key): close_tables(), delegate(key)
 def delegate_by_fork(key): child = multiprocessing.get_context("fork").Process(target=pay, args=[key]); child.start()
 def fork_unnoticed():
