@@ -47,10 +47,13 @@ func (r *Replica) retractPasses(after uint64) {
 	}
 }
 
+// IsUndecided reports whether the entry at an index was not known to be decided.
+func (e Extent) IsUndecided(index uint64) bool { return e.End-e.Undecided < index && index <= e.End }
+
 // ToHandOver returns a copy of a batch, which has no pass if its entry was undecided. The tables have that extent.
 func (a *Aside) ToHandOver(index uint64, e Extent) Batch {
 	b := a.Batch(index)
-	if e.End-e.Undecided < index && index <= e.End {
+	if e.IsUndecided(index) {
 		b.Verdicts = retracted(b)
 	} else {
 		b.Verdicts = slices.Clone(b.Verdicts)

@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -29,6 +30,7 @@ func (s *Set) Salvage(visit func(*request.Salvaged) error) error {
 
 func salvageTables(tables *replica.Aside, visit func(*request.Salvaged) error) error {
 	const perScan = 1024
+	extent := tables.Extent()
 	for from, more := "", true; more; {
 		var monitors replica.Headers
 		for monitors, more = tables.Monitors(from, perScan); !monitors.Empty(); {
@@ -38,13 +40,19 @@ func salvageTables(tables *replica.Aside, visit func(*request.Salvaged) error) e
 			if m.Entity, m.Key = cluster.SplitKey(name); m.Entity == event.NotesEntity {
 				continue
 			}
-			var batches [][]byte
+			var batches []replica.Batch
 			for index := rec.LastVerdict; index != 0; {
 				b := tables.Batch(index)
-				batches, index = append(batches, bytes.Clone(b.Verdicts)), b.Previous
+				batches, index = append(batches, replica.Batch{Index: index, Verdicts: bytes.Clone(b.Verdicts)}), b.Previous
 			}
 			for _, batch := range slices.Backward(batches) {
-				m.Verdicts = slices.AppendSeq(m.Verdicts, peerproto.Verdicts(name, batch))
+				for v := range peerproto.Verdicts(name, batch.Verdicts) {
+					if v.Outcome == verdict.Satisfied && extent.IsUndecided(batch.Index) {
+						m.Undecided = append(m.Undecided, v)
+					} else {
+						m.Verdicts = append(m.Verdicts, v)
+					}
+				}
 			}
 			if err := visit(&m); err != nil {
 				return err

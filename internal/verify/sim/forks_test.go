@@ -58,7 +58,7 @@ func TestBothSidesOfAForkMarkTheirKeysAndKeepTheirDisks(t *testing.T) {
 			for _, n := range old {
 				n.PowerOff()
 			}
-			if !slices.ContainsFunc(old[0].Salvage(), func(v verdict.Verdict) bool { return v.Key == "apart" && v.Outcome == verdict.Violated }) {
+			if salvaged, _ := old[0].Salvage(); !slices.ContainsFunc(salvaged, func(v verdict.Verdict) bool { return v.Key == "apart" && v.Outcome == verdict.Violated }) {
 				t.Error("the other side's violation is not salvaged")
 			}
 			for _, n := range old {

@@ -49,17 +49,17 @@ func (n *Node) joinLate(founded *cluster.View) {
 	n.Start()
 }
 
-// Salvage lists the verdicts on a stopped node's disk.
-func (n *Node) Salvage() (verdicts []verdict.Verdict) {
+// Salvage lists the verdicts on a stopped node's disk, and apart from them its undecided passes.
+func (n *Node) Salvage() (verdicts, undecided []verdict.Verdict) {
 	w, d := n.world, openDisk(n.Disk)
 	err := core.Salvage(core.Config{Disk: d, Replay: d.replay, Rand: w.newRand(), Log: w.logger(n.Name)}, func(m *request.Salvaged) error {
-		verdicts = append(verdicts, m.Verdicts...)
+		verdicts, undecided = append(verdicts, m.Verdicts...), append(undecided, m.Undecided...)
 		return nil
 	})
 	if err != nil {
 		w.Failf("salvaging %s: %v", n.Name, err)
 	}
-	return verdicts
+	return verdicts, undecided
 }
 
 // crashDuring cuts the power of some nodes at random moments of a founding, and most often around the first state.
@@ -118,7 +118,8 @@ func (l *Workload) loseVoters() {
 		if n.Core != nil {
 			n.PowerOff()
 		}
-		kept = append(kept, n.Salvage()...)
+		verdicts, undecided := n.Salvage()
+		kept = slices.Concat(kept, verdicts, undecided)
 	}
 	for _, n := range lost {
 		n.startEmpty()

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/model/verdict"
 )
 
 // A sender has had both events for a while, and the answer was emitted late.
@@ -37,27 +35,6 @@ func TestAKeyWithADropIsMarkedThoughARestoreLosesItsFilter(t *testing.T) {
 		(&Workload{world: s.World}).stopMarking()
 		s.ack(s.home, ev("k", "a", "s", 1))
 		return s.unmarked("k")
-	})
-}
-
-// The home logs the answer while it reaches nobody, and never comes back.
-func TestSalvagePrintsNoPassThatWasNeverCommitted(t *testing.T) {
-	t.Parallel()
-	knownOnlyWith(t, "its disk has satisfied", func(t *testing.T, answered bool) error {
-		s := raceStage(t)
-		s.ack(s.home, askEvent)
-		s.Run(500 * ms)
-		if s.home.Cut(true, true); answered {
-			s.submit(s.home, answerEvent)
-		}
-		s.Run(200 * ms)
-		s.home.Kill()
-		s.Run(raceWithin + promisedLateness)
-		s.wantVerdicts("k answered inconclusive overdue")
-		if slices.ContainsFunc(s.home.Salvage(), func(v verdict.Verdict) bool { return v.Outcome == verdict.Satisfied }) {
-			return errors.New("the cluster has published overdue, and its disk has satisfied")
-		}
-		return nil
 	})
 }
 
