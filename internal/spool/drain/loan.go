@@ -124,7 +124,7 @@ func (s *Drainer) lends(atHome, patient bool) bool {
 		}
 	}
 	s.ring.Look()
-	s.ring.Progressed()
+	s.follow()
 	p, tail, whole := s.config.Borrower.Stored()
 	l.mu.Lock()
 	l.ringsAt = 0 // it may have rung for another cause
@@ -138,6 +138,7 @@ func (s *Drainer) lends(atHome, patient bool) bool {
 		s.recall(late)
 		return false
 	}
+	s.ring.Progressed() // last, since any caller of Progress may have taken the borrower's meanwhile
 	s.gatherOwn()
 	return true
 }

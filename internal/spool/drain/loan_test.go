@@ -1,6 +1,7 @@
 package drain
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,22 +16,40 @@ import (
 type lender struct {
 	Ring
 	*Drainer
-	writer *ring.Writer
-	cursor ring.Cursor
-	stored ring.Progress
-	loans  int
-	onLend func()
+	writer    *ring.Writer
+	cursor    ring.Cursor
+	stored    ring.Progress
+	told      ring.Progress // what the writer has last heard
+	loans     int
+	onLend    func()
+	afterCall func()
 }
 
 type lendersRing struct{ *lender }
 
-func (l lendersRing) Look() Clock                           { return Clock{Now: ring.Now(), Known: true} }
-func (l lendersRing) Next() (ring.Record, bool)             { return l.cursor.Next(l.writer) }
-func (l lendersRing) Remains() *Remains                     { return nil }
-func (l lendersRing) Progressed()                           {}
-func (l lendersRing) Ready() bool                           { return true }
-func (l lendersRing) Recall(uint64)                         {}
-func (l lendersRing) Stored() (ring.Progress, uint64, bool) { return l.stored, l.writer.Tail(), true }
+func (l lendersRing) Next() (ring.Record, bool) { return l.cursor.Next(l.writer) }
+func (l lendersRing) Remains() *Remains         { return nil }
+func (l lendersRing) Recall(from uint64)        { l.cursor.At = from }
+
+func (l lendersRing) Look() Clock {
+	defer l.afterCall()
+	return Clock{Now: ring.Now(), Known: true}
+}
+
+func (l lendersRing) Progressed() {
+	defer l.afterCall()
+	l.told = l.Progress()
+}
+
+func (l lendersRing) Ready() bool {
+	defer l.afterCall()
+	return true
+}
+
+func (l lendersRing) Stored() (ring.Progress, uint64, bool) {
+	defer l.afterCall()
+	return l.stored, l.writer.Tail(), true
+}
 
 func (l lendersRing) Lend() {
 	l.loans++
@@ -39,7 +58,7 @@ func (l lendersRing) Lend() {
 
 func newLender(t *testing.T) *lender {
 	t.Parallel()
-	l, id := &lender{onLend: func() {}}, ring.Identity{Process: "shop", Buffer: 32 << 20, Window: 256, GiveUp: time.Hour}
+	l, id := &lender{onLend: func() {}, afterCall: func() {}}, ring.Identity{Process: "shop", Buffer: 32 << 20, Window: 256, GiveUp: time.Hour}
 	l.writer, _ = ring.NewWriter(id, "", 0)
 	l.Drainer = New(lendersRing{l}, Config{Identity: id, Borrower: lendersRing{l}})
 	l.started = l.started.Add(-time.Minute)
@@ -54,11 +73,47 @@ func (l *lender) emit() {
 	l.writer.Append(ring.NoLimit, clientproto.Events, clientproto.AppendEvent(nil, &event.Event{Entity: "parcel", Key: "P", Type: "paid", ID: event.ID{Source: "s", Seq: 1}}), nil)
 }
 
+func (l *lender) settleAll() {
+	l.stored = ring.Progress{Free: l.writer.Tail(), Settled: l.writer.Tail(), Read: l.writer.Tail()}
+}
+
+// The borrower settles the last event at each moment of the look that a flush causes. Then the program may call Stats.
+func TestAFlushHearsOfAllThatItsBorrowerSettles(t *testing.T) {
+	t.Parallel()
+	for moment := range 12 {
+		for _, asks := range []bool{false, true} {
+			t.Run(fmt.Sprint(moment, " ", asks), func(t *testing.T) {
+				l, calls := newLender(t), 0
+				if !l.lends(true, true) {
+					t.Fatal("the ring is not lent")
+				}
+				l.emit()
+				l.Hurry(l.writer.Tail())
+				l.afterCall = func() {
+					if calls++; calls != moment+1 {
+						return
+					}
+					if l.settleAll(); asks && l.mu.TryLock() {
+						l.mu.Unlock()
+						l.Progress()
+					}
+				}
+				if !l.lends(true, true) {
+					l.readRing()
+				}
+				if l.told.Settled < l.writer.Tail() && l.backlog.empty() {
+					t.Error("the flush still waits, and nothing is left to send")
+				}
+			})
+		}
+	}
+}
+
 func TestAskingForTheProgressAsALoanBeginsDamagesNothing(t *testing.T) {
 	l := newLender(t)
 	l.emit()
 	l.onLend = func() { // the borrower is quick, and the program calls Stats
-		l.stored = ring.Progress{Free: l.writer.Tail(), Settled: l.writer.Tail(), Read: l.writer.Tail()}
+		l.settleAll()
 		l.Progress()
 	}
 	if !l.beginLoan(l.now()) || l.problem != nil {
