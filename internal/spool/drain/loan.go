@@ -40,8 +40,11 @@ type Borrower interface {
 }
 
 type loan struct {
-	lent      atomic.Bool
-	following bool // the lender has read for the last time. The drainer's mu guards this.
+	lent atomic.Bool
+
+	// The drainer's mu guards these.
+	following bool   // the lender has read for the last time
+	rolled    uint64 // how far the last roll reaches
 
 	mu                spin.Mutex
 	marks             []mark
@@ -133,10 +136,14 @@ func (s *Drainer) lends(atHome, patient bool) bool {
 	l.mu.Unlock()
 	s.mu.Lock()
 	urgent := s.settled() < s.wanted || tail-s.ledger.free() > uint64(s.config.Buffer/hurryShare)
+	owes := s.settled() < l.rolled
 	s.mu.Unlock()
 	if late || many || urgent || l.busy || s.unread || !atHome || !s.config.Borrower.Ready() {
 		s.recall(late)
 		return false
+	}
+	if owes { // nothing tells of the borrower's progress
+		s.timer.Reset(tick)
 	}
 	s.ring.Progressed() // last, since any caller of Progress may have taken the borrower's meanwhile
 	s.gatherOwn()
@@ -190,7 +197,7 @@ func (s *Drainer) recall(late bool) {
 	s.mu.Lock()
 	l.lent.Store(false)
 	l.following = false
-	from := s.ledger.read
+	from, rolled := s.ledger.read, l.rolled
 	s.mu.Unlock()
 	s.config.Borrower.Recall(from)
 	s.ring.Progressed() // if the borrower has just settled all, no answer follows that would end a flush
@@ -199,7 +206,7 @@ func (s *Drainer) recall(late bool) {
 	}
 	l.since, l.endedAt, l.late = now, now, late
 	s.pace.armed.Store(true) // a look follows
-	s.Wake()
+	s.Hurry(rolled)
 }
 
 // date treats an item that the borrower may have sent as this drainer's own, sent on the beat.

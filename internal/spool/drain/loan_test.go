@@ -30,6 +30,7 @@ type lendersRing struct{ *lender }
 func (l lendersRing) Next() (ring.Record, bool) { return l.cursor.Next(l.writer) }
 func (l lendersRing) Remains() *Remains         { return nil }
 func (l lendersRing) Recall(from uint64)        { l.cursor.At = from }
+func (l lendersRing) Tail(found func(uint64))   { found(l.writer.Tail()) }
 
 func (l lendersRing) Look() Clock {
 	defer l.afterCall()
@@ -139,5 +140,36 @@ func TestTheLookThatARollCausesBeginsNoLoan(t *testing.T) {
 	l.Hurry(l.writer.Tail())
 	if l.lends(true, true); l.loans > 0 || l.loan.calm > 0 {
 		t.Errorf("there were %d loans, and the next is %v away", l.loans, l.loan.calm)
+	}
+}
+
+// awaitingARoll has lent its ring, and has looked once since a roll came for an event that is not settled.
+func awaitingARoll(t *testing.T) *lender {
+	l := newLender(t)
+	<-l.timer.C
+	l.lends(true, true)
+	l.emit()
+	if (&link{drainer: l.Drainer}).takeRoll(1); !l.lends(true, true) {
+		t.Fatal("the ring is not lent")
+	}
+	return l
+}
+
+func TestALenderLooksAgainWhileARollWaits(t *testing.T) {
+	l := awaitingARoll(t)
+	select {
+	case <-l.timer.C:
+	case <-time.After(30 * time.Second):
+		t.Error("no look follows")
+	}
+}
+
+func TestARollThatOutlastsALoanCausesALookOnceItIsSettled(t *testing.T) {
+	l := awaitingARoll(t)
+	l.recall(false)
+	l.readRing()
+	<-l.wakeup
+	if l.settle([]answered{{item: l.backlog.pop(), result: clientproto.Acked}}); len(l.wakeup) == 0 {
+		t.Error("no look follows")
 	}
 }

@@ -15,6 +15,9 @@ func (l *link) takeRoll(number uint64) {
 		l.mu.Lock()
 		l.rolls = append(l.rolls[:min(len(l.rolls), maxRolls-1)], roll{number, tail})
 		l.mu.Unlock()
+		s.mu.Lock()
+		s.loan.rolled = max(s.loan.rolled, tail)
+		s.mu.Unlock()
 		if s.loan.lent.Load() { // the borrower is called too
 			s.Wake()
 		} else {
