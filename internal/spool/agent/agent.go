@@ -133,16 +133,16 @@ func (a *Agent) servePump(ctx context.Context, l *line, conn *clientproto.Conn, 
 	l.close(s.converse(l, conn.Reader))
 	s.line.Store(nil)
 	leave()
-	if current.deliverRest(ctx); !current.drainer.Finished() {
+	last, stop := context.WithTimeout(ctx, lastBytesTime)
+	defer stop()
+	if current.deliverRest(last); !current.drainer.Finished() {
 		leave() // a dying process may close its line before its socket
 	}
 	return nil
 }
 
-// deliverRest waits for the answers to what a pump has sent, which its death may have left nowhere else.
+// deliverRest waits for the answers to what a writer has given, which its death may have left nowhere else.
 func (a *attempt) deliverRest(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, lastBytesTime)
-	defer cancel()
 	a.dry.Store(false)
 	for tick := time.Tick(10 * time.Millisecond); ; {
 		a.drainer.Hurry(a.drainer.Progress().Read)

@@ -54,6 +54,12 @@ func (f *ringFile) isReplaced() bool {
 	return err == nil && inode != f.inode
 }
 
+// mayBeLeft reports whether the file is as a living writer leaves a deleted one, perhaps long before it has the next.
+func (f *ringFile) mayBeLeft() bool {
+	h, err := ring.NewFile(f).Header()
+	return err == nil && h.InMemory && ring.IsRemoved(f.File)
+}
+
 func inodeOf(stem string) (uint64, error) {
 	var stat syscall.Stat_t
 	err := syscall.Lstat(stem+ring.RingSuffix, &stat)
@@ -200,10 +206,14 @@ func (a *Agent) serveFile(ctx context.Context, f *ringFile, nodes []drain.Node, 
 	var following sync.WaitGroup
 	delivered := s.drainFile(ctx, h, func() {
 		following.Go(func() {
-			if bell == nil || f.follow(ctx, s.serveLocal) && !f.isReplaced() {
-				s.died()
-			} else {
+			switch {
+			case bell != nil && (!f.follow(ctx, s.serveLocal) || f.isReplaced()):
 				cancel()
+			case bell != nil && f.mayBeLeft(): // if its writer is dead after all, the cluster misses that
+				s.current.Load().deliverRest(ctx)
+				cancel()
+			default:
+				s.died()
 			}
 		})
 	})

@@ -193,6 +193,27 @@ func TestARingThatWasReadToItsEndHasLostNothingInMemory(t *testing.T) {
 	}
 }
 
+// A writer moves its blocks to memory, and closes a deleted file before it has another.
+func TestAWriterThatLeavesADeletedFileIsNotTakenForDead(t *testing.T) {
+	t.Parallel()
+	node, dir := streamtest.Start(t, 1), streamtest.Spool(t)
+	w := write(dir, "shop", 0, 1)
+	file := must(os.OpenFile(dir+"/shop.ring", os.O_WRONLY, 0))
+	a, _ := watch(t, 1024, agent.WithToken("", node.Itself()), agent.Place{Prefix: dir + "/"})
+	eventually(t, "a drainer has the file", func() bool { return len(node.Events()) > 0 })
+	must(0, os.Remove(dir+"/shop.ring"))
+	must(file.WriteAt([]byte{1}, 17))
+	file.Close()
+	node.SetDown(true)
+	w.Append(ring.NoLimit, clientproto.Events, paid("last"), nil)
+	w.Close(w.Tail())
+	node.SetDown(false)
+	eventually(t, "the drainer has let go", func() bool { return a.Sessions() == 0 })
+	if senders := node.Senders(); len(senders) != 1 || senders["shop"] || !keysAt(node)["last"] {
+		t.Errorf("the senders are %v, and the keys %v", senders, keysAt(node))
+	}
+}
+
 func TestOneDrainerAtATimeHasALineToAWriterWithItsOwn(t *testing.T) {
 	t.Parallel()
 	node, dir := streamtest.Start(t, 1), streamtest.Spool(t)
