@@ -161,7 +161,7 @@ func (c *Control) found() {
 	updateSettings(&cluster.View{}, &s.View)
 	s.ContextSecret = c.secret
 	c.log.Info("founding a cluster", "cluster", fmt.Sprintf("%016x", s.Cluster), "shards", len(s.Shards))
-	c.join(s.Cluster, 1)
+	c.join(s.Cluster, FoundingTime)
 	c.install(s, nil)
 	c.sendChanges([]state.Change{c.whole()}, c.cfg.Seeds...)
 }

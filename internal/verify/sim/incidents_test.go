@@ -14,6 +14,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -165,7 +166,7 @@ func closeIncidents(seed uint64) error {
 	}
 	_, _ = l.settle()                // the world keeps the error
 	gaveUp, n := false, w.AnyReady() // a node or sender, for whose events no later token waits
-	for at := time.Duration(0); n != nil && at < n.clusterTime(); at += 10 * ms {
+	for at := control.FoundingTime; n != nil && at < n.clusterTime(); at += 10 * ms {
 		gaveUp = gaveUp || n.Core.Hearing(Entity, "k", at) == cluster.NeverHeard
 	}
 	check := func() []verdict.Verdict {

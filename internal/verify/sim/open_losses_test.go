@@ -10,19 +10,6 @@ import (
 	"rove.example/rove/internal/model/request"
 )
 
-// A sender has had both events for a while, and the answer was emitted late.
-func TestALateAnswerDoesNotPassInABacklogThatIsOlderThanTheCluster(t *testing.T) {
-	t.Parallel()
-	knownOnlyWith(t, "the late answer has passed", func(t *testing.T, older bool) error {
-		s, ask, answer := raceStage(t), askEvent, answerEvent
-		if ask.Age, answer.Age = 3*raceWithin, raceWithin; older {
-			ask.Age, answer.Age = 2*time.Hour, time.Hour
-		}
-		s.ack(s.home, ask, answer)
-		return s.lateAnswerPassed()
-	})
-}
-
 func TestAKeyWithADropIsMarkedThoughARestoreLosesItsFilter(t *testing.T) {
 	t.Parallel()
 	knownOnlyWith(t, "k is live", func(t *testing.T, backupIsOlder bool) error {

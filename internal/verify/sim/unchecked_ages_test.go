@@ -210,3 +210,28 @@ func TestALateAnswerDoesNotPassAtAHomeThatStoodStillWithAllVotersButOne(t *testi
 		t.Error(err)
 	}
 }
+
+// A sender has had both events since before the cluster was founded.
+func TestALateAnswerDoesNotPassInABacklogThatIsOlderThanTheCluster(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	for name, c := range map[string]struct {
+		age, took time.Duration
+		want      verdict.Outcome
+	}{
+		"late":             {time.Hour, raceWithin + promisedSlack, verdict.Inconclusive},
+		"timely":           {time.Hour, raceWithin - promisedSlack, verdict.Satisfied},
+		"late, for years":  {3 * year, raceWithin + promisedSlack, verdict.Inconclusive},
+		"late, for a year": {year, raceWithin + promisedSlack, verdict.Inconclusive},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, ask, answer := raceStage(t), askEvent, answerEvent
+			ask.Age, answer.Age = c.age+c.took, c.age
+			s.ack(s.home, ask, answer)
+			s.Run(raceWithin + promisedLateness)
+			if all, err := s.ReadAll(); err != nil || len(all) != 1 || all[0].Outcome != c.want {
+				t.Errorf("the verdicts are %v (%v)", all, err)
+			}
+		})
+	}
+}
