@@ -16,6 +16,6 @@
 
 **Cost.** Beyond 50 ms, a sender's triggers lose their round trip from each `within`, so an answer that is just in time can be `overdue`.
 
-**What is left.** A link that becomes slower during a stream is measured at first. But if it then stays that slow without a break for 5,000 times the added delay, that passes for drift. For 0.3 s this takes 25 minutes (`TestALinkThatBecomesSlowForGoodIsNeverTakenForDrift`). Letting the stated round trip age would cover that, but answers include their commits, so every ordinary stream would then pay 50 ms or more.
+**What is left.** A link that becomes slower during a stream is measured at first. But if it then stays that slow without a break for 5,000 times the added delay, that passes for drift. For 0.3 s this takes 25 minutes ([a later fix](a-slower-link-passed-for-drift.md) covers a stream that is in use). Letting the stated round trip age would cover that, but answers include their commits, so every ordinary stream would then pay 50 ms or more.
 
 **Tests.** `TestATriggerCountsFromBeforeItsWayOverASlowLink` and `TestAClockStatesItsRoundTripsOnlyWhileTheyAreNotable`. On real nodes, 0 of 20 late answers then passed.

@@ -1,7 +1,7 @@
 package ingest
 
 import (
-	"fmt"
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -48,18 +48,65 @@ func TestAnEmitLiesWithinItsSpanThoughClocksDriftInALongBacklog(t *testing.T) {
 	}
 }
 
+// The link is slow for the second day, and has a hiccup in every hundredth frame.
 func TestALinkThatBecomesSlowForGoodIsNeverTakenForDrift(t *testing.T) {
+	t.Parallel()
+	const delay, day, slack = 300 * time.Millisecond, 24 * time.Hour, 3 * notableTransit
+	opened := time.Unix(1_700_000_000, 0)
+	for _, perMillion := range []time.Duration{0, 20, -20, 150, -150} {
+		random := rand.New(rand.NewPCG(uint64(perMillion), 1))
+		stream := transit{opened: opened}
+		for now := time.Second; now < 3*day; now += time.Second {
+			way, slow := time.Duration(random.Int64N(int64(10*time.Millisecond))), now/day == 1
+			if slow {
+				way += delay
+			}
+			hiccup := random.IntN(100) == 0
+			if hiccup {
+				way += delay
+			}
+			events, arrived := []event.Event{{Age: 1}}, opened.Add(now+way)
+			stream.note(now+now*perMillion/1e6, arrived)
+			stream.addTo(events, arrived)
+			if e := events[0]; e.Age > way+slack || e.Age+e.Earlier < way-slack || !slow && !hiccup && e.Earlier > slack {
+				t.Fatalf("at %d ppm and after %v, a way of %v counts as %v, or %v more", perMillion, now, way, e.Age, e.Earlier)
+			}
+		}
+	}
+}
+
+func TestALinkThatBecomesSlowWhileItsStreamIsIdleIsNotTakenForDrift(t *testing.T) {
 	t.Parallel()
 	const delay = 300 * time.Millisecond
 	opened := time.Unix(1_700_000_000, 0)
-	stream := transit{opened: opened}
-	var broken error
-	for now := time.Second; now < time.Hour && broken == nil; now += time.Second {
-		events, arrived := []event.Event{{Age: 1}}, opened.Add(now+delay)
-		stream.note(now, arrived)
+	send := func(idle time.Duration) error {
+		stream, events, arrived := transit{opened: opened}, []event.Event{{Age: 1}}, opened.Add(idle+delay)
+		stream.note(idle, arrived)
 		if stream.addTo(events, arrived); events[0].Age+events[0].Earlier < delay/2 {
-			broken = fmt.Errorf("after %v, the delay no longer counts", now)
+			return errors.New("the delay does not count")
+		}
+		return nil
+	}
+	if err := send(time.Minute); err != nil {
+		t.Error(err)
+	}
+	known.Bug(t, send(time.Hour), "does not count")
+}
+
+// Its frames are from a second to minutes apart, and its clock drifts steadily.
+func TestNothingPilesUpOnAJitteryLink(t *testing.T) {
+	t.Parallel()
+	const jitter = 80 * time.Millisecond
+	opened := time.Unix(1_700_000_000, 0)
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		stream, perMillion, gap := transit{opened: opened}, time.Duration(random.IntN(201)-100), time.Second<<random.IntN(10)
+		for now, frames := time.Second, 0; frames < 20_000; frames++ {
+			now += time.Duration(random.Int64N(int64(gap)))
+			stream.note(now+now/1e6*perMillion, opened.Add(now+time.Duration(random.Int64N(int64(jitter)))))
+			if stream.slowing.by > 3*jitter {
+				t.Fatalf("seed %d: at %d ppm and gaps of up to %v, the link is %v slower after %v", seed, perMillion, gap, stream.slowing.by, now)
+			}
 		}
 	}
-	known.Bug(t, broken, "the delay no longer counts")
 }

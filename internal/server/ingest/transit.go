@@ -32,6 +32,7 @@ type transit struct {
 	waitsUntil time.Duration
 	// way is the longest that the quickest frame may have taken, and greeting how long this node took over the handshake.
 	way, greeting time.Duration
+	slowing       slowing
 }
 
 // noteWait says that the stream is not being read as it comes.
@@ -42,8 +43,11 @@ func (t *transit) note(written time.Duration, arrived time.Time) {
 	lead, drift := now-written, max(now-t.notedAt, 0)/driftShare
 	t.written, t.known, t.notedAt, t.most = written, true, now, min(t.most+drift, lead)
 	t.least = min(t.least-drift, t.most)
-	if quick := lead-t.most < notableTransit; quick && (now >= t.waitsUntil || lead-t.least < notableTransit) {
+	caughtUp := now >= t.waitsUntil
+	t.slowing.note(lead-t.most, drift, caughtUp)
+	if quick := lead-t.most < notableTransit; quick && (caughtUp || lead-t.least < notableTransit) {
 		t.least = t.most
+		t.slowing.settle(t.most)
 	}
 }
 
@@ -65,7 +69,7 @@ func (t *transit) addTo(events []event.Event, arrived time.Time) {
 			}
 		}
 	}
-	if unmeasured := t.most - t.least + t.way; unmeasured >= notableTransit {
+	if unmeasured := t.most - t.least + t.way + t.slowing.by; unmeasured >= notableTransit {
 		for i := range events {
 			events[i].Earlier += unmeasured
 		}
