@@ -10,3 +10,7 @@ To resume 2 s ahead would have fired timeouts early. To save that often always w
 
 **A second case.** A home has timers only for the next two hours, so a deadline that was further off still gained up to 1.9 s in the simulator. A home now also remembers the latest deadline that it has left without a timer,
 and saves as often until then. That is one number for each shard, and it is not lowered when the deadline is met, since that would take a walk. `TestPowerCutGivesADistantDeadlineNoMoreTime` failed in five of seven cuts before.
+
+**A third case was the test's mistake.** A census of draws saw 382 ms lost, and that was listed as a bug. In the worst of 75 traced cuts, the cut took back 180 ms. The other 190 ms were the election after the start, in which no node has a view or takes an event.
+The test had counted the cluster as up from the start of its processes. It now counts from the first view, and requires its old limit in each of twelve draws, where it had required that in one.
+Among 648 cuts so measured, the median was 43 ms and the worst 251 ms. The bound is 0.25 s, a tick and a sync. Saving every 0.2 s would close that gap, but costs an idle voter 180 syncs a minute, where `TestSleepingMonitorsCostOnlyTheVotersSyncs` allows 150. So we took it out again.

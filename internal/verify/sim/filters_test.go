@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/core"
 )
 
@@ -184,7 +185,7 @@ func TestAFilterWithNoWaitGetsThatOfTheRules(t *testing.T) {
 	s.putAsAnEarlierRelease(longWithin)
 	s.JumpClocks(2 * s.RetainIdle)
 	s.Run(pastGrace)
-	s.report(cluster.StoredDrops{Filter: dropfilter.WholeOf(Entity, "k", "afresh"), Latest: time.Second}.Report())
+	s.report(cluster.StoredDrops{Filter: dropfilter.WholeOf(Entity, "k", "afresh"), Latest: control.FoundingTime + time.Second}.Report())
 	s.wantNewKeyAfter(9*time.Hour, "k", request.Inconclusive)
 	s.wantNewKeyAfter(2*time.Hour, "afresh", request.Live)
 }

@@ -12,7 +12,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -204,20 +203,16 @@ func TestLateVerdictIsKeptForItsRetention(t *testing.T) {
 func TestPowerCutGivesARunningDeadlineNoMoreTime(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	known.InFewDraws(t, 150, "cluster time went back", func(draw uint64) (err error) {
+	for draw := range uint64(12) {
 		for quiet := 1100 * ms; quiet < 2900*ms; quiet += 300 * ms {
 			s := drawnHeldStage(t, draw, 0)
 			s.ack(s.home, askEvent)
 			s.Run(quiet)
-			switch lost := s.timeLostInAPowerCut(); {
-			case lost > 2*promisedSlack:
-				t.Errorf("after %v of quiet, a power cut took back %v, which is more than the known bug does", quiet, lost)
-			case lost > promisedSlack+2*limits.Tick:
-				err = fmt.Errorf("after %v of quiet, cluster time went back by %v", quiet, lost)
+			if lost := s.timeLostInAPowerCut(); lost > promisedSlack+2*limits.Tick {
+				t.Errorf("draw %d: after %v of quiet, cluster time went back by %v", draw, quiet, lost)
 			}
 		}
-		return err
-	})
+	}
 }
 
 // A home sets no timer for such a deadline. A new home learns of it from its review.
@@ -234,6 +229,7 @@ func TestPowerCutGivesADistantDeadlineNoMoreTime(t *testing.T) {
 	}
 }
 
+// timeLostInAPowerCut takes the cluster for down until its first node has a view, since none takes an event before.
 func (s *stage) timeLostInAPowerCut() time.Duration {
 	before := s.home.Core.Now()
 	for _, n := range s.Nodes {
@@ -241,7 +237,10 @@ func (s *stage) timeLostInAPowerCut() time.Duration {
 		s.After(time.Second, n.Start)
 	}
 	s.Run(time.Second)
-	restarted := s.Now
+	for until := s.Now + 10*time.Second; s.Now < until && !slices.ContainsFunc(s.Nodes, func(n *Node) bool { return n.Core != nil && n.Core.View() != nil }); {
+		s.Run(ms)
+	}
+	resumed := s.Now - ms
 	s.await(10*time.Second, "the cluster is whole", s.Healthy)
-	return before + s.Now - restarted - s.home.Core.Now()
+	return before + s.Now - resumed - s.home.Core.Now()
 }
