@@ -44,11 +44,11 @@ func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {
 	}
 }
 
-// ExtendWaits lets the unready events whose deadlines lie between two times wait until the second, but none for over most in all.
+// ExtendWaits lets the unready events that were first due at a time or later wait until another, but none for over most in all.
 // It rewrites the whole state if there are any.
 func (m *Monitor) ExtendWaits(from, until, most time.Duration) {
 	m.extendWaits(func(w *waiter) time.Duration {
-		if w.deadline < from {
+		if w.deadline-w.extended < from {
 			return 0
 		}
 		return min(until-w.deadline, most-w.extended)
