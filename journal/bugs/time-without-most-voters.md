@@ -38,3 +38,18 @@ We first had the starter take the whole time of a clock that is under a second a
 Now no clock slows down to that of a node which is only starting, and that alone left none (`TestALateAnswerDoesNotPassAfterANewLeaderDiesBrieflyBesideTwoPausedVoters`). Before that change, the narrower oracle saw no late answer pass in 4,000 seeds.
 
 **Tests.** `TestTimeWithoutMostVotersCountsUnlessTheyRestartAlone` has six ways for a pause to end in which it counts, and `TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause` the one in which it can't. `TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes` has the bug.
+
+## An attempt at the last case
+
+A tester showed it again (doubt-8, W8), and it is still open.
+
+**Built: count the gap if some node has not answered.** The first leader then moved its time on by the outage's length. That ended the bug in ten of ten draws. But machines seldom boot within a fraction of a second of each other, so it is what most real power cuts look like.
+After a minute's outage in which the fifth node came 5 s after the others, an answer that had been emitted at once was `overdue`. Pending timeouts and retentions would run through the outage too, by a wall clock that nothing checks. It was dropped.
+None of the 27 scripts on outages and power cuts that we ran with it had objected. `TestAnOutageDoesNotCountThoughOneNodeIsBackLater` now does.
+
+| on paper | finding |
+|---|---|
+| Wait for the missing node before any pass across the gap | It may be gone for good, so the wait must end, and the bug is then back. |
+| Mark all keys when it returns with a later time, as for two old disks | A node that outlives the others' power by seconds would get every key marked, until an operator ends that. |
+| Mark only the keys that passed across the gap by less than it ran | This is right in both runs. But a monitor keeps no margin of a pass, a home needs a sweep that outlasts failovers, and a backtest must do the same. |
+| Count the gap only if the voters' machines have not rebooted | It needs no wall clock, and covers processes that are frozen and then killed. But all nodes that are killed and started one by one would lose their outage, which the promise leaves out. |

@@ -55,7 +55,7 @@ func patientCluster(t *testing.T, r *rand.Rand, set *rules.Set, all []timed) (go
 	expire := func(until time.Duration) {
 		for m.TakeLate(); m.Summary().Deadline != 0 && m.Summary().Deadline <= until; m.TakeLate() {
 			due := m.Summary().Deadline
-			m.ExtendWaits(due, due+time.Duration(r.IntN(4))*beat, 12*beat)
+			m.ExtendWaits(0, due+time.Duration(r.IntN(4))*beat, 12*beat)
 			m.Expire(due)
 			give(due + timeoutLag)
 		}

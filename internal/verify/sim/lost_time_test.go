@@ -83,6 +83,26 @@ func TestVotersThatRestartAloneLoseOnlyTheTimeOfTheirPause(t *testing.T) {
 	}
 }
 
+// To the first four, this looks just like the case above.
+func TestAnOutageDoesNotCountThoughOneNodeIsBackLater(t *testing.T) {
+	s := raceStage(t)
+	s.ack(s.home, askEvent)
+	s.emit(answerEvent, 0)
+	for i, n := range s.Nodes {
+		n.PowerOff()
+		if i == 0 {
+			s.After(time.Minute+5*time.Second, n.Start)
+		} else {
+			s.After(time.Minute, n.Start)
+		}
+	}
+	s.Run(time.Minute)
+	s.await(time.Minute, "a node works", s.Nodes[1].Ready)
+	s.await(time.Minute, "the answer is acknowledged", s.insist(s.Nodes[1:2], answerEvent))
+	s.Run(raceWithin + promisedLateness)
+	s.wantVerdicts("k answered satisfied")
+}
+
 // The leader restarts, and stands still once it hears nobody. The voter that wakes has missed a change, and so elects it.
 func TestALateAnswerDoesNotPassAfterOneVoterRestartsBesideTwoPausedOnes(t *testing.T) {
 	t.Parallel()
