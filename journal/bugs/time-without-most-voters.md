@@ -45,7 +45,7 @@ A tester showed it again (doubt-8, W8), and it is still open.
 
 **Built: count the gap if some node has not answered.** The first leader then moved its time on by the outage's length. That ended the bug in ten of ten draws. But machines seldom boot within a fraction of a second of each other, so it is what most real power cuts look like.
 After a minute's outage in which the fifth node came 5 s after the others, an answer that had been emitted at once was `overdue`. Pending timeouts and retentions would run through the outage too, by a wall clock that nothing checks. It was dropped.
-None of the 27 scripts on outages and power cuts that we ran with it had objected. `TestAnOutageDoesNotCountThoughOneNodeIsBackLater` now does.
+None of the two dozen scripts on outages and power cuts that we ran with it had objected. `TestAnOutageDoesNotCountThoughOneNodeIsBackLater` now does.
 
 | on paper | finding |
 |---|---|
