@@ -19,8 +19,10 @@ const reportEvery = 250 * time.Millisecond
 type drops struct {
 	count    atomic.Uint64
 	filtered atomic.Uint64 // of those, the ones whose keys went into a filter
-	timer    *time.Timer
-	timerSet atomic.Bool
+	// unnamedTo is the ring's tail at the last drop that went into a filter.
+	unnamedTo atomic.Uint64
+	timer     *time.Timer
+	timerSet  atomic.Bool
 
 	reporting sync.Mutex
 	reported  uint64 // of count
@@ -31,11 +33,15 @@ type drops struct {
 }
 
 // drop tells the cluster of an event that does not go into the ring: by a notice if there is room, and otherwise by its key.
+//
+// A notice costs the cluster more than its event would. So once notices have filled their room, an overflow gets no more of them while it lasts.
 func (c *Client) drop(e *event.Event, why problem) {
 	if !c.closed.Load() && len(e.Entity)+len(e.Key)+len(e.Source) <= event.MaxBytes { // or else no monitor has such a name
 		var room [usualHeadBytes]byte
 		notice := clientproto.AppendHead(room[:0], &event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true})
-		if !c.ring.AppendApart(uint64(c.options.DropBytes), clientproto.Events, notice) && e.Entity != "" && e.Key != "" {
+		lasts := why == overflow && c.ring.Free() < c.drops.unnamedTo.Load()
+		if (lasts || !c.ring.AppendApart(uint64(c.options.DropBytes), clientproto.Events, notice)) && e.Entity != "" && e.Key != "" {
+			c.drops.unnamedTo.Store(c.ring.Tail())
 			c.filter(e.Entity, e.Key)
 		}
 	}

@@ -2,6 +2,7 @@ package kit
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -65,5 +66,42 @@ func TestStalledKeysMakeRoomForOthers(t *testing.T) {
 			a.must(t, step{Do: "emit", Flow: "job", Key: "new1000", Type: "scanned"})
 			return a.counts(t).acknowledged > 0
 		})
+	})
+}
+
+// A notice costs the cluster more than an event. If each room that is freed went to one, an overload would carry mostly notices.
+func TestAnOverflowThatHasFilledItsNoticesGetsNoMoreWhileItLasts(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, command []string) {
+		node := streamtest.Start(t, 1)
+		node.SetDown(true)
+		a := startAgent(t, command, "ROVE_URL="+node.URL, "KIT_BUFFER=2000")
+		a.must(t, step{Do: "begin", Name: "job"})
+		emit := func(key string) { a.must(t, step{Do: "emit", Flow: "job", Key: key, Type: "scanned"}) }
+		overflow := func(prefix string) (key string) {
+			for before, n := a.counts(t).dropped, 1000; a.counts(t).dropped == before; n++ {
+				key = prefix + strconv.Itoa(n)
+				emit(key)
+			}
+			return key
+		}
+		first := overflow("a")
+		for n := range 85 { // 83 fit, and leave room for a small notice
+			a.must(t, step{Do: "begin", Name: "large"}, step{Do: "emit", Flow: "large", Key: strconv.Itoa(n) + strings.Repeat("x", 100_000), Type: "scanned"})
+		}
+		lasting := overflow("b")
+		node.SetDown(false)
+		a.must(t, step{Do: "settle"})
+		node.SetDown(true)
+		later := overflow("c")
+		node.SetDown(false)
+		a.must(t, step{Do: "settle"})
+
+		_, suspects := node.Drops()
+		for key, want := range map[string]bool{first: true, lasting: false, later: true} {
+			named := slices.ContainsFunc(node.Events(), func(e event.Event) bool { return e.Key == key && e.Dropped })
+			if named != want || suspects("parcel", key) == want {
+				t.Errorf("%s has a notice: %v, and is in a filter: %v", key, named, suspects("parcel", key))
+			}
+		}
 	})
 }

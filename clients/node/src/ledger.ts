@@ -8,6 +8,7 @@ import { RoveError, type Settings } from "./options.js";
 import { OVERHEAD, Ring } from "./ring.js";
 
 export const CLOSED = "rove: the client is closed";
+const FULL = "the buffer is full";
 /** Notices that lie so close are counted together. */
 const RUN_BYTES = 4096;
 
@@ -36,6 +37,8 @@ export class Ledger {
   /** The bytes of notices and notes that are not free, and that take nothing from the buffer. */
   #apart = 0;
   readonly #runs: { end: number; size: number }[] = [];
+  /** The ring's tail at the last drop that went into the filter. */
+  #unnamedTo = 0;
   #reported = 0;
   /** Where the latest end begins, and where the ring ended with it. */
   #end = { at: 0, tail: -1 };
@@ -101,7 +104,7 @@ export class Ledger {
     if (attrs instanceof Error) return `the attributes are not JSON: ${attrs.message}`;
     const data = encodeEvent(event, attrs);
     if (data.length > MAX_EVENT_BYTES) return `an event passes the limit of ${MAX_EVENT_BYTES} bytes`;
-    return this.#append(Kind.events, data) ? "" : "the buffer is full";
+    return this.#append(Kind.events, data) ? "" : FULL;
   }
 
   /** Appends a record if the buffer has room. */
@@ -138,7 +141,10 @@ export class Ledger {
     }
     const notice = encodeEvent({ ...event, type: "", after: [], hint: 0, resumes: false, dropped: true }, "");
     if (notice.length > MAX_EVENT_BYTES || !event.entity || !event.key) return; // no monitor can have such a name
-    if (this.#appendApart(Kind.events, notice)) return;
+    // A notice costs the cluster more than its event. So once they have filled their room, an overflow gets no more.
+    const lasts = cause === FULL && this.ring.progress.free < this.#unnamedTo;
+    if (!lasts && this.#appendApart(Kind.events, notice)) return;
+    this.#unnamedTo = this.ring.tail;
     this.counts.filtered++;
     this.#unnamed.add(event.entity, event.key);
     this.ring.listEntities([...this.#unnamed.unreported.keys()]);

@@ -81,6 +81,9 @@ func (w *Writer) Callers() <-chan net.Conn { return w.home.offered }
 // Tail is where the next record will begin.
 func (w *Writer) Tail() uint64 { return w.tail.Load() }
 
+// Free is where the first record that is not free begins.
+func (w *Writer) Free() uint64 { return w.free.Load() }
+
 // Used is how many bytes are not free.
 func (w *Writer) Used() uint64 {
 	free := w.free.Load()

@@ -16,6 +16,7 @@ from ._ring import OVERHEAD, Ring
 from ._settings import Settings
 from ._token import FORGOTTEN, NOTHING, Clock, Name
 
+_FULL = "the buffer is full"
 _RUN_BYTES = 4096
 """Notices that lie so close are counted together."""
 
@@ -60,6 +61,7 @@ class Ledger:
         """Where each run of those ends, and its size."""
         self._keys = KeyTable(process, settings.keys)
         self._unnamed = UnnamedDrops()
+        self._unnamed_to = 0  # the ring's tail at the last drop that went into the filter
         self._reported = 0
         self._end = 0, -1  # where the latest end begins, and where the ring ended with it
         self._complained_at = -math.inf
@@ -100,7 +102,7 @@ class Ledger:
         elif len(data) > MAX_EVENT_BYTES:
             self._drop(state, seq, f"an event passes the limit of {MAX_EVENT_BYTES} bytes")
         elif not self._store(Kind.EVENTS, data):
-            self._drop(state, seq, "the buffer is full")
+            self._drop(state, seq, _FULL)
         return {state.source: seq}, hello.node
 
     def _store(self, kind: Kind, payload: bytes) -> bool:
@@ -128,7 +130,10 @@ class Ledger:
         return self._apart
 
     def _drop(self, state: KeyState, seq: int, cause: str) -> None:
-        """Stores a notice in an event's place, or failing that puts its key in the filter."""
+        """Stores a notice in an event's place, or failing that puts its key in the filter.
+
+        A notice costs the cluster more than its event. So once they have filled their room, an overflow gets no more.
+        """
         self.counts.dropped += 1
         if monotonic() - self._complained_at > 1:
             self._complained_at = monotonic()
@@ -136,7 +141,9 @@ class Ledger:
         notice = encode_event(NOTICE, state.subject, seq, "", 0, NOTHING, "")
         if self.closed or len(notice) > MAX_EVENT_BYTES or not all(state.name):  # no monitor can have such a name
             return
-        if not self._store_apart(Kind.EVENTS, notice):
+        lasts = cause == _FULL and self.ring.progress.free < self._unnamed_to
+        if lasts or not self._store_apart(Kind.EVENTS, notice):
+            self._unnamed_to = self.ring.tail
             self.counts.filtered += 1
             self._unnamed.add(state.name)
             self.ring.list_entities(self._unnamed.unreported)

@@ -12,6 +12,7 @@ import java.util.Map;
  */
 final class Ledger {
   private static final long COMPLAINT_GAP = 1000;
+  private static final String FULL = "the buffer is full";
   /** Notices that lie so close are counted together. */
   private static final long RUN_BYTES = 4096;
 
@@ -26,6 +27,8 @@ final class Ledger {
   private final Deque<Run> runs = new ArrayDeque<>();
   /** The bytes of notices and notes that are not free, and that take nothing from the buffer. */
   private long apart;
+  /** The ring's tail at the last drop that went into the filter. */
+  private long unnamedTo;
   private long quietUntil;
   private long emitted;
   private long dropped;
@@ -77,7 +80,7 @@ final class Ledger {
   private String store(byte[] event) {
     if (closed) return "the client is closed";
     if (event.length > Event.MAX_BYTES) return "an event passes the limit of " + Event.MAX_BYTES + " bytes";
-    return append(Frame.EVENTS, event) ? null : "the buffer is full";
+    return append(Frame.EVENTS, event) ? null : FULL;
   }
 
   /** Appends a record if the buffer has room. */
@@ -113,7 +116,10 @@ final class Ledger {
     }
     byte[] notice = Event.notice(place.key, new Entry(place.source, place.seq)).encode();
     boolean mayHaveMonitor = notice.length <= Event.MAX_BYTES && !place.key.entity().isEmpty() && !place.key.key().isEmpty();
-    if (closed || !mayHaveMonitor || appendApart(Frame.EVENTS, notice)) return;
+    // A notice costs the cluster more than its event. So once they have filled their room, an overflow gets no more.
+    boolean lasts = cause.equals(FULL) && ring.progress.free() < unnamedTo;
+    if (closed || !mayHaveMonitor || (!lasts && appendApart(Frame.EVENTS, notice))) return;
+    unnamedTo = ring.tail;
     filtered++;
     unnamed.add(place.key);
     ring.listEntities(unnamed.entities());
