@@ -139,3 +139,25 @@ func TestAThousandShardsStoreAFilterOnlyAFewTimes(t *testing.T) {
 	}
 	known.Bug(t, broken, "the filter is stored")
 }
+
+func TestASetHasWhatTheUnionOfItsFiltersHas(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var set Set
+	var union Filter
+	var all Shared
+	for _, count := range []int{5, 20, 20, 1000, 20, 3000, 20, 2500, 20} { // the three parts become dense
+		var s Shared
+		for range count {
+			m := Mark(random.Uint32()&^0xfff)<<32 | Mark(random.IntN(3)) // some repeat
+			s.Add(m)
+			all.Add(m)
+		}
+		f := slices.Concat(s.Filters(1)...)
+		set.Add(f)
+		union = union.Union(f)
+		clear(f)
+		if want := slices.Concat(all.Filters(1)...); !bytes.Equal(set.Filter(), want) || !bytes.Equal(union, want) {
+			t.Fatalf("after %d more keys, the set or the union is not the filter of all", count)
+		}
+	}
+}

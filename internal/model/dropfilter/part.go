@@ -42,9 +42,16 @@ func probe(fingerprint uint32, i int) uint16 {
 	return uint16(fingerprint) + uint16(i)*(uint16(fingerprint>>16)|1)
 }
 
+// search begins where even fingerprints would have this one, so it reads a few lines of the cache in place of seven.
 func (p Part) search(fingerprint uint32) (place int, found bool) {
 	n := len(p) / fingerprintBytes
-	i := sort.Search(n, func(i int) bool { return p.at(i) >= fingerprint })
+	i := int(uint64(fingerprint) * uint64(n) >> 32)
+	for i > 0 && p.at(i-1) >= fingerprint {
+		i--
+	}
+	for i < n && p.at(i) < fingerprint {
+		i++
+	}
 	return i * fingerprintBytes, i < n && p.at(i) == fingerprint
 }
 
@@ -98,11 +105,31 @@ func (p Part) setIn(dense Part) Part {
 // Union returns a new part with the keys of both.
 func (p Part) Union(other Part) Part {
 	if !p.dense() && !other.dense() {
-		if merged := mergeLists(p, other, fingerprintBytes); len(merged) < PartSize {
+		if merged := p.merge(other); len(merged) < PartSize {
 			return merged
 		}
 	}
 	return other.setIn(p.setIn(make(Part, PartSize)))
+}
+
+// merge is the union of two lists. It steps through the longer, unless searching that is quicker.
+func (p Part) merge(other Part) Part {
+	const searchSteps = 32
+	if min(len(p), len(other))*searchSteps < max(len(p), len(other)) {
+		return mergeLists(p, other, fingerprintBytes)
+	}
+	merged := make(Part, 0, len(p)+len(other))
+	for len(p) > 0 && len(other) > 0 {
+		a, b := p.at(0), other.at(0)
+		merged = binary.BigEndian.AppendUint32(merged, min(a, b))
+		if a <= b {
+			p = p[fingerprintBytes:]
+		}
+		if b <= a {
+			other = other[fingerprintBytes:]
+		}
+	}
+	return append(append(merged, p...), other...)
 }
 
 // Load estimates how full the part is.

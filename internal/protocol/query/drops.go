@@ -16,7 +16,7 @@ import (
 const (
 	// Clients that overflow report again as soon as they are answered. So a node waits parcelTime for each parcel that it has sent, up to
 	// longestDropsGap, and what comes meanwhile shares the next ones. It sends about bytesAtOnce in one go.
-	parcelTime, longestDropsGap, bytesAtOnce = time.Millisecond, time.Second, 1 << 20
+	parcelTime, longestDropsGap, bytesAtOnce = 3 * time.Millisecond, time.Second, 1 << 20
 	// maxDropBytes bounds the parcels that shards have yet to take.
 	maxDropBytes = 128 << 20
 	// fetchByteTime is the rest after the fetch of a kept filter, for each of its bytes, up to longestDropsGap.

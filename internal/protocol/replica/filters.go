@@ -2,20 +2,32 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/dropfilter"
 )
 
 // The drop filters are records of the catalog. Each has one for its terms, under its name, and one for each part, with the bucket behind the name.
+// A report of a few keys would rewrite many large parts. So it is stored loose, in one record with its digest behind the name, until a later one gathers it.
 // An entry changes each record by itself, so a member that is being copied to can apply it.
 const (
 	filterPrefix = "D"
 	// keptPrefix begins the record of a Whole that this shard keeps for all: its revision, and then the filter.
 	keptPrefix = "W"
+
+	digestBytes = 16
+	// Loose reports are gathered once they are mostLoose, or one of looseShare parts of the bytes to rewrite, of which a record adds recordCost.
+	mostLoose, looseShare, recordCost = 256, 4, 512
+)
+
+// From format 7 on, one of these may follow the report in a Drops entry.
+const (
+	staysLoose  = 1
+	gathersThem = 2 // the digests of loose reports follow, all of whose keys it has
 )
 
 // Filter is the shard's share of a drop filter.
@@ -24,32 +36,37 @@ type Filter struct {
 	dropfilter.Terms
 	// Changed is the index at which it last got keys, or a later one.
 	Changed uint64
-	parts   []part // in order
-}
 
-type part struct {
-	bucket int
-	keys   dropfilter.Part
-}
-
-func (f *Filter) find(bucket int) (int, bool) {
-	return slices.BinarySearchFunc(f.parts, bucket, func(p part, bucket int) int { return cmp.Compare(p.bucket, bucket) })
+	parts   dropfilter.Set
+	loose   dropfilter.Set // the keys of the loose reports
+	digests []string       // of those
 }
 
 // Has reports whether the filter's own parts claim a key.
-func (f *Filter) Has(m dropfilter.Mark) bool {
-	i, found := f.find(m.Bucket())
-	return found && f.parts[i].keys.Has(m)
-}
+func (f *Filter) Has(m dropfilter.Mark) bool { return f.parts.Has(m) || f.loose.Has(m) }
 
 // Load sums those of the parts. Its Strangers counts in buckets.
 func (f *Filter) Load() (sum dropfilter.Load) {
-	for _, p := range f.parts {
-		load := p.keys.Load()
+	for _, p := range f.parts.Filter().Union(f.loose.Filter()).Parts {
+		load := p.Load()
 		sum.Keys, sum.Strangers = sum.Keys+load.Keys, sum.Strangers+load.Strangers
 	}
 	return sum
 }
+
+// IsDue reports whether a report with so many bytes of keys should gather the loose ones.
+func (f *Filter) IsDue(bytes int) bool {
+	return len(f.digests) >= mostLoose || (f.loose.Bytes()+bytes)*looseShare >= f.parts.Bytes()+len(f.parts)*recordCost
+}
+
+// Gathering returns the Data of a Drops entry that adds a report and the loose ones to the parts.
+func (f *Filter) Gathering(r dropfilter.Report) []byte {
+	r.Parts = r.Parts.Union(f.loose.Filter())
+	return append(append(r.Append(nil), gathersThem), strings.Join(f.digests, "")...)
+}
+
+// Loose returns the Data of a Drops entry that stores a report by itself. Its filter must be in force, with terms that are as high.
+func Loose(r dropfilter.Report) []byte { return append(r.Append(nil), staysLoose) }
 
 // filters is the committed ones, once they have been read.
 type filters struct {
@@ -66,19 +83,21 @@ func (fs *filters) note(key string, value []byte, index uint64) {
 		at, fs.list = len(fs.list), append(fs.list, &Filter{Name: name})
 	}
 	f := fs.list[at]
-	if in.Len() == 0 {
+	switch rest := in.Rest(); len(rest) {
+	case 0:
 		terms := codec.NewReader(value)
 		old := f.Terms
 		if f.Terms = dropfilter.ReadTerms(&terms); f.Revision == old.Revision && f.All == old.All {
 			return
 		}
-	} else {
-		p := part{int(binary.BigEndian.Uint16(in.Rest())), value}
-		if i, found := f.find(p.bucket); found {
-			f.parts[i] = p
-		} else {
-			f.parts = slices.Insert(f.parts, i, p)
+	case digestBytes:
+		if slices.Contains(f.digests, string(rest)) {
+			return
 		}
+		f.digests = append(f.digests, string(rest))
+		f.loose.Add(value)
+	default:
+		f.parts.Put(int(binary.BigEndian.Uint16(rest)), value)
 	}
 	f.Changed = index
 }
@@ -103,13 +122,22 @@ func (r *Replica) addDrops(index uint64, encoded []byte) {
 		return
 	}
 	name := string(report.Name.Append(nil))
+	store := func(key string, value []byte) {
+		r.disk.Retire(r.batches, catalogPrefix+filterPrefix+key, 0, value)
+		if r.filters.loaded {
+			r.filters.note(key, value, index)
+		}
+	}
+	how := in.Rest()
+	if len(how) > 0 && how[0] == staysLoose { // it reads nothing
+		digest := sha256.Sum256(report.Parts)
+		store(name+string(digest[:digestBytes]), report.Parts)
+		return
+	}
 	change := func(key string, merge func(old []byte) []byte) {
 		old := r.disk.Get(r.batches, catalogPrefix+filterPrefix+key)
 		if value := merge(old); !bytes.Equal(old, value) {
-			r.disk.Retire(r.batches, catalogPrefix+filterPrefix+key, 0, value)
-			if r.filters.loaded {
-				r.filters.note(key, value, index)
-			}
+			store(key, value)
 		}
 	}
 	change(name, func(old []byte) []byte {
@@ -118,6 +146,25 @@ func (r *Replica) addDrops(index uint64, encoded []byte) {
 	})
 	for bucket, p := range report.Parts.Parts {
 		change(string(binary.BigEndian.AppendUint16([]byte(name), uint16(bucket))), func(old []byte) []byte { return p.Union(old) })
+	}
+	if len(how) > 1 {
+		r.deleteLoose(report.Name, how[1:])
+	}
+}
+
+func (r *Replica) deleteLoose(name dropfilter.Name, digests []byte) {
+	prefix, gone := string(name.Append([]byte(catalogPrefix+filterPrefix))), map[string]bool{}
+	for digest := range slices.Chunk(digests, digestBytes) {
+		r.disk.Delete(r.batches, prefix+string(digest))
+		gone[string(digest)] = true
+	}
+	for _, f := range r.filters.list {
+		if f.Name == name {
+			f.loose, f.digests = nil, slices.DeleteFunc(f.digests, func(digest string) bool { return gone[digest] })
+			for _, digest := range f.digests {
+				f.loose.Add(r.disk.Get(r.batches, prefix+digest))
+			}
+		}
 	}
 }
 

@@ -79,11 +79,27 @@ func (h *home) takeDrops(a asker, r dropfilter.Report) {
 			return
 		}
 	}
-	h.changeFilter(replica.Drops, r.Append(nil))
+	h.logDrops(r)
 	if h.env.View.Format >= cluster.SeventhFormat {
-		h.suspicion.news.add(r.Name, reports{r.Parts, r.All || r.Form != dropfilter.Split, max(h.env.Now, 1)})
+		h.suspicion.news.add(r.Name, r.Parts, r.All || r.Form != dropfilter.Split, max(h.env.Now, 1))
 	}
 	h.finishErrand(a, nil)
+}
+
+// logDrops keeps what a report costs in proportion to its own keys, however many its filter has.
+func (h *home) logDrops(r dropfilter.Report) {
+	s, filters := &h.suspicion, h.replica.Filters()
+	at := slices.IndexFunc(filters, func(f *replica.Filter) bool { return f.Name == r.Name })
+	switch {
+	case at < 0 || len(r.Parts) == 0 || filters[at].Max(r.Terms) != filters[at].Terms ||
+		h.env.View.Format < cluster.SeventhFormat || h.replica.TailHas(replica.EndDrops):
+		h.changeFilter(replica.Drops, r.Append(nil))
+	case h.replica.Applied() >= s.gatheredAt && filters[at].IsDue(len(r.Parts)):
+		h.changeFilter(replica.Drops, filters[at].Gathering(r))
+		s.gatheredAt = s.changedAt
+	default:
+		h.changeFilter(replica.Drops, replica.Loose(r))
+	}
 }
 
 func (h *home) changeFilter(op replica.Op, data []byte) {

@@ -9,7 +9,7 @@ import (
 )
 
 // namesPerRead is small, since all of a node's homes walk at once.
-const namesPerRead = 512
+const namesPerRead = 2048
 
 // fetchedAhead is how many suspects a walk has the disk read at once.
 const fetchedAhead = 64

@@ -17,18 +17,19 @@ import (
 type newDrops map[dropfilter.Name]reports
 
 type reports struct {
-	keys   dropfilter.Filter
+	keys   dropfilter.Set
 	all    bool          // of the filter's keys
 	latest time.Duration // when the last came
 }
 
-// add keeps nothing that aliases more.
-func (d *newDrops) add(name dropfilter.Name, more reports) {
+// add keeps nothing that aliases keys.
+func (d *newDrops) add(name dropfilter.Name, keys dropfilter.Filter, all bool, latest time.Duration) {
 	if *d == nil {
 		*d = newDrops{}
 	}
 	r := (*d)[name]
-	(*d)[name] = reports{r.keys.Union(more.keys), r.all || more.all, max(r.latest, more.latest)}
+	r.keys.Add(keys)
+	(*d)[name] = reports{r.keys, r.all || all, max(r.latest, latest)}
 }
 
 // latestOf returns when the last report came that may have a suspect, or 0.
@@ -54,7 +55,7 @@ func (h *home) inheritDrops() {
 	s := &h.suspicion
 	for _, f := range h.replica.Filters() {
 		if s.unwalkedAt != 0 && f.Form == dropfilter.Split {
-			s.news.add(f.Name, reports{all: true, latest: s.unwalkedAt})
+			s.news.add(f.Name, nil, true, s.unwalkedAt)
 		}
 	}
 	s.unwalkedAt = 0

@@ -12,8 +12,8 @@ import (
 )
 
 // Clients that overflow bring new keys all the time, and endless walks would take from an overloaded node the time that it
-// needs to end the overflow. So a node rests firstWalkRests times as long as its walks took, and that doubles while more are wanted.
-const firstWalkRests, mostWalkRests, longestWalkRest = 4, 32, time.Minute
+// needs to end the overflow. So a node rests firstWalkRests times as long as its walks took, and longer each time while more are wanted.
+const firstWalkRests, mostWalkRests, longestWalkRest = 4, 64, time.Minute
 
 // suspicion is a home's walks, which mark the monitors in its drop filters. A monitor that is born later gets its mark from a timer.
 // A filter is walked after it has got keys, by a new home unless the log says that no mark is owed, and once more when its time is over. Only that last walk ends it.
@@ -27,8 +27,9 @@ type suspicion struct {
 	rests     time.Duration // after the last round
 	restUntil time.Duration
 
-	changedAt uint64 // the index of this home's last change of a filter
-	tendAt    time.Duration
+	changedAt  uint64 // the index of this home's last change of a filter
+	gatheredAt uint64 // and of the last that gathered loose reports
+	tendAt     time.Duration
 
 	recall  recall
 	owingAt uint64 // the index of the last write that may have left a mark owing
@@ -157,7 +158,7 @@ func (h *home) newRound() (r *round) {
 			r = &round{filters: map[dropfilter.Name]dueFilter{}, after: h.replica.End()}
 		}
 		if delete(h.suspicion.news, f.Name); isNews {
-			r.news.add(f.Name, news)
+			r.news.add(f.Name, news.keys.Filter(), news.all, news.latest)
 		}
 		endsUnwalked = endsUnwalked || last && (!walked || was != h.contentsOf(f))
 		r.filters[f.Name] = dueFilter{h.contentsOf(f), last}
@@ -213,7 +214,7 @@ func (h *home) endRound(r *round) {
 	if r.owing {
 		s.restUntil = max(s.restUntil, h.env.Now+tendEvery)
 		for name, news := range r.news {
-			s.news.add(name, news)
+			s.news.add(name, news.keys.Filter(), news.all, news.latest)
 		}
 		return
 	}
@@ -236,6 +237,6 @@ func (s *suspicion) rest(took time.Duration, homes int, now time.Duration) {
 	if now-s.restUntil > longestWalkRest {
 		s.rests = 0
 	}
-	s.rests = min(max(firstWalkRests, 2*s.rests), mostWalkRests)
+	s.rests = min(max(firstWalkRests, 4*s.rests), mostWalkRests)
 	s.restUntil = now + min(s.rests*took*time.Duration(homes), longestWalkRest)
 }

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -188,4 +190,70 @@ func TestAFilterWithNoWaitGetsThatOfTheRules(t *testing.T) {
 	s.report(cluster.StoredDrops{Filter: dropfilter.WholeOf(Entity, "k", "afresh"), Latest: control.FoundingTime + time.Second}.Report())
 	s.wantNewKeyAfter(9*time.Hour, "k", request.Inconclusive)
 	s.wantNewKeyAfter(2*time.Hour, "afresh", request.Live)
+}
+
+// A client that overflows reports a few keys for each of a filter's parts, several times a second.
+func TestReportsOfDropsDoNotRereadALargeFilter(t *testing.T) {
+	t.Parallel()
+	const reports, each, large = 20, 2000, 1_000_000
+	s := newStage(t, 3, 8)
+	var filter dropfilter.Shared
+	for i := range large {
+		filter.Add(dropfilter.MarkOf(Entity, strconv.Itoa(i)))
+	}
+	s.report(dropfilter.SplitReport(Entity, slices.Concat(filter.Filters(1<<30)...)))
+	read := func() (sum int) {
+		for _, n := range s.Nodes {
+			sum += n.disk.readBytes
+		}
+		return sum
+	}
+	before := read()
+	for i := range reports {
+		s.report(dropfilter.SplitReport(Entity, dropfilter.Of(Entity, numbered(fmt.Sprint("r", i, "-"), each)...)))
+	}
+	if got := read() - before; got > 4*large {
+		t.Errorf("%d reports of %d keys had the nodes read %d bytes", reports, each, got)
+	}
+	if list := s.filters(""); len(list) != 1 || math.Abs(list[0].Keys-large-reports*each) > 1000 {
+		t.Errorf("the filters are %+v", list)
+	}
+}
+
+// The reports are so many that each shard gathers its loose ones several times, also while a disk is being filled.
+func TestNoKeyOfALastingOverflowIsLostWithAMachine(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 64)
+	var keys []string
+	open := 0
+	overflow := func(reports int) {
+		for range reports {
+			some := numbered(fmt.Sprint("k", len(keys), "-"), 4000)
+			keys, open = append(keys, some[:4]...), open+1
+			(&Workload{world: s.World}).insist(func(c *core.Core, done func(error)) {
+				c.Calls().ReportDrops(dropfilter.SplitReport(Entity, dropfilter.Of(Entity, some...)), func(err error) {
+					if done(err); err == nil {
+						open--
+					}
+				})
+			})
+			s.Run(100 * time.Millisecond)
+		}
+		s.await(time.Minute, "the reports are stored", func() bool { return open <= 0 })
+	}
+	overflow(30)
+	s.cutPower()
+	s.startAllBut()
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	for _, n := range slices.Clone(s.Nodes) {
+		destroy(n)
+		n.Start()
+		overflow(40)
+		s.await(time.Minute, "the cluster is whole", s.Healthy)
+	}
+	s.wantBirths(keys, request.Inconclusive)
+	s.wantBirths(numbered("other", 40), request.Live)
+	if list := s.filters(""); len(list) != 1 || math.Abs(list[0].Keys-float64(1000*len(keys))) > 100 || len(s.filters(list[0].ID())) > 0 {
+		t.Errorf("the filters were %+v, and are %+v", list, s.filters(""))
+	}
 }
