@@ -108,6 +108,7 @@ X and Z see the same in both, and going on loses B's change. So a system that be
 
 A planned restart is no different. In run B, X stops as planned, starts, commits with Y, and then returns with the disk of its planned stop.
 Only a bound on time, or a counter outside the disk, could rule that out. [A single witness](forked-histories.md#a-planned-restart-beside-a-silent-voter) does so only by making X wait for Z, which moves the hang to Z's death. A group can escape by removing X before it stops, but Y and Z are then a majority only together, so Y's death stops it all the same.
+Since format 7, [a note in the machine's memory](bugs/death-beside-a-planned-restart.md) is such a counter. The argument still holds for a reboot.
 
 **Guests.** [Who votes](who-votes.md#what-cant-be-had) shows that one of three wishes must go. Which one is a choice, and `--stays` makes the other. The 10 s before a silent voter is removed are a choice too, which only moves the moment at which one risk becomes the other.
 

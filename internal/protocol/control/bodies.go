@@ -51,6 +51,8 @@ type status struct {
 	// Unheard lists the nodes that it observes and does not hear.
 	Unheard []cluster.NodeID `proto:"31"`
 	Strays  Strays           `proto:"150"`
+	// Parting goes with Lineage, and is that of Config.
+	Parting uint64 `proto:"710"`
 }
 
 type clockStatus struct {

@@ -42,6 +42,8 @@ type Config struct {
 	SavedClock SavedClock
 	// Restored is set if an operator has marked this disk as one from a backup. It is called once the saved state says so too.
 	Restored func()
+	// Parting is what Control.Parting gave the last process, if the disk is known to be as that left it, and no process has had it since.
+	Parting uint64
 	// Keeps means that the process has started with logs or tables of shards.
 	Keeps bool
 	// ForgetClock resets the time that the node has written down elsewhere, as it moves to another cluster.
@@ -153,6 +155,9 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 	}
 	if cfg.Restored != nil {
 		c.cluster, c.pledge = markedAs(c.cluster), pledge{}
+	}
+	if cfg.Restored != nil || len(c.lineage) == 0 || c.lineage[len(c.lineage)-1] != cfg.Parting {
+		c.cfg.Parting = 0
 	}
 	c.lineage = c.lineage.extend(c.incarnation, c.state.Named(cfg.Name))
 	return c, nil

@@ -46,6 +46,7 @@ type peer struct {
 type joiner struct {
 	node    cluster.Node
 	lineage lineage
+	parting uint64
 	at      time.Duration
 	drafted bool
 }
@@ -212,7 +213,7 @@ func (l *leader) onStatus(s status, itsTime time.Duration) {
 	if n == nil || n.Incarnation != s.Node.Incarnation {
 		if len(s.Lineage) > 0 && !s.Leaving && !s.Restarting && !s.Stalled {
 			s.Node.Strays = s.Strays.Shards > 0 && l.state.ExpectsStrays(l.Now(l.now))
-			l.noteJoiner(joiner{node: s.Node, lineage: s.Lineage, at: l.now}, sent)
+			l.noteJoiner(joiner{node: s.Node, lineage: s.Lineage, parting: s.Parting, at: l.now}, sent)
 		}
 		return
 	}

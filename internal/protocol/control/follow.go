@@ -59,7 +59,11 @@ func (c *Control) node() cluster.Node {
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {
-	return status{c.node(), c.leaving, c.diskStalled, term, stamp, clockStatus{c.now, c.clock.drag}, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.asks(), c.usage, c.observer.unheard, c.strays}
+	s := status{c.node(), c.leaving, c.diskStalled, term, stamp, clockStatus{c.now, c.clock.drag}, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.asks(), c.usage, c.observer.unheard, c.strays, 0}
+	if s.Lineage != nil {
+		s.Parting = c.cfg.Parting
+	}
+	return s
 }
 
 func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {

@@ -61,15 +61,18 @@ func (l *leader) updateNodes(next *state.State) {
 			l.setState(n, want)
 		}
 	}
-	admitted := map[cluster.NodeID]lineage{}
+	admitted, whole := map[cluster.NodeID]lineage{}, map[cluster.NodeID]bool{}
 	for i, j := range l.joiners {
 		if !j.drafted {
 			l.log.Info("admitting a node", "member", j.node.Name, "addr", j.node.Addr)
+			if last := next.Named(j.node.Name); last != nil && j.parting != 0 {
+				whole[last.ID] = last.Incarnation == j.parting
+			}
 			admitted[admit(next, j.node)], l.joiners[i].drafted = j.lineage, true
 		}
 	}
 	if len(admitted) > 0 {
-		placement.Restarted(&next.View, func(id cluster.NodeID) bool { return admitted[id] != nil })
+		placement.Resumed(&next.View, func(id cluster.NodeID) bool { return admitted[id] != nil }, whole)
 	}
 	for _, id := range slices.Sorted(maps.Keys(admitted)) {
 		l.noteDisk(next, id, admitted[id])

@@ -163,6 +163,7 @@ func (c *Control) weighDisks(j *rejoin, log consensus.Log) (certainty consensus.
 	}
 	certainty, j.awaited = roster.Weigh(j.states, func(name string) (consensus.Disk, uint64, bool) {
 		d, answered := j.disks[name]
+		d.Live = d.Live || name == c.cfg.Name && c.hasWholeDisk()
 		return d.Disk, d.logID, answered
 	})
 	return certainty

@@ -26,6 +26,22 @@ func (c *Control) tickRestart() {
 // mayRestart reports whether no shard waits for this process any more.
 func (c *Control) mayRestart() bool { return !c.admitted || !c.state.Node(c.self).Working() }
 
+// Parting is for a process that has stopped for a restart, and names it. It is 0 if its disk may lack what the process counts for.
+// See journal/bugs/death-beside-a-planned-restart.md.
+func (c *Control) Parting() uint64 {
+	v := &c.voter
+	if !c.restarting || c.leaving || !c.admitted || c.fatal != nil || c.state.Format < cluster.SeventhFormat || v.rejoin != nil || c.disk.synced < v.savedBy {
+		return 0
+	}
+	return c.incarnation
+}
+
+// hasWholeDisk reports whether this disk has all that the node ever synced, and the cluster knows of no process in between.
+func (c *Control) hasWholeDisk() bool {
+	me := c.state.Named(c.cfg.Name)
+	return c.cfg.Parting != 0 && me != nil && (me.Incarnation == c.cfg.Parting || me.Incarnation == c.incarnation)
+}
+
 // updateRestarts takes the nodes that asked for a restart a step further in a draft: first their homes move, and then they count as down.
 func (l *leader) updateRestarts(next *state.State) {
 	for i := range next.Nodes {

@@ -15,6 +15,8 @@ type voter struct {
 	// log is what the node last had as voter logID. While it votes, the group has the log.
 	log   consensus.Log
 	logID uint64
+	// savedBy is the first save that has the log with which this process began to vote.
+	savedBy uint64
 
 	rejoin *rejoin  // nil unless it is comparing disks
 	askers []string // the addresses that last asked for this node's disk, whether or not it votes
@@ -112,6 +114,9 @@ func (c *Control) ownLog() consensus.Log {
 
 func (c *Control) startVoting(id uint64, l consensus.Log) {
 	v := &c.voter
+	if v.group == nil {
+		v.savedBy = c.persist(true)
+	}
 	c.leader, v.rejoin, v.lagging, v.logID, v.log = nil, nil, 0, id, l
 	v.group = consensus.Start(id, c.state.VoterIDs(), l, raftHost{c})
 	v.group.Synced(c.disk.synced)
@@ -125,7 +130,7 @@ func (c *Control) settleVoter() {
 	v, mine := &c.voter, c.appointment()
 	if g := v.group; g != nil && (g.ID() != mine.ID || g.Err() != nil) {
 		v.log, v.group, c.leader = c.ownLog(), nil, nil
-		if g.Err() != nil {
+		if c.cfg.Parting = 0; g.Err() != nil {
 			c.log.Error("this voter's log contradicts the group's, so it compares disks again", "cause", g.Err())
 		}
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/tls"
@@ -160,6 +159,8 @@ func run(ctx context.Context, cfg Config) error {
 	failed := make(chan error, 3)
 	reserve := room.NewReserve(cfg.Dir)
 	defer reserve.Close()
+	parted := partingOf(cfg.Dir, partingPlaces)
+	last := parted.take()
 	if n.migration.disk, err = migrate.Prepare(ctx, filepath.Join(cfg.Dir, "store"), migrate.Options{FamilyOf: replica.FamilyOf, Log: cfg.Log}); err != nil {
 		return err
 	}
@@ -178,7 +179,7 @@ func run(ctx context.Context, cfg Config) error {
 		return errors.Join(err, n.store.Close())
 	}
 	defer n.trace.Close()
-	if err := n.connect(peerAddr.String(), descriptors.Peers); err != nil {
+	if err := n.connect(peerAddr.String(), descriptors.Peers, last); err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	defer n.peers.Close()
@@ -265,7 +266,13 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	n.stopServing(server, handler)
 	stopLoop()
-	return cmp.Or(errors.Join(err, <-failed, closeStore(n.store.CloseForExit)), reason)
+	if err := errors.Join(err, <-failed, closeStore(n.store.CloseForExit)); err != nil {
+		return err
+	}
+	if err := parted.leave(n.core.Peek().Control().Parting()); err != nil {
+		cfg.Log.Warn("the next process can't show that its disk is whole, so it may have to wait for a node that fails meanwhile", "cause", err)
+	}
+	return reason
 }
 
 func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (net.Listener, error) {
@@ -296,7 +303,7 @@ func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (
 }
 
 // connect opens the peer port and recovers the core from the disk.
-func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
+func (n *node) connect(listen string, ceiling fdlimit.Ceiling, parting uint64) (err error) {
 	cfg := &n.cfg
 	restored, err := cfg.pendingRestore()
 	if err != nil {
@@ -314,7 +321,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Stays: cfg.Stays, Beat: max(cfg.Beat, 0), Shards: cluster.RoundShards(cfg.Shards),
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
-		Progress: n.peers.Progress, Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
+		Progress: n.peers.Progress, Asked: n.receiveAsk, Restored: restored, Parting: parting, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
 		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner, Refuses: n.peers.Refuses, ClusterKeys: n.secrets.ClusterKeys,
 		Trace: func(answer *event.Event) { n.trace.Append([]event.Event{*answer}, time.Time{}) },
 	}, func() time.Duration { return time.Since(n.began) })

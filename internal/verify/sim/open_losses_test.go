@@ -64,20 +64,17 @@ func TestACursorFromATrialRestoreIsAnsweredAtTheLiveCluster(t *testing.T) {
 	})
 }
 
-// Only one machine has failed, and the other returns at once with its whole disk.
-func TestEventsAreTakenThoughANodeDiesDuringAnothersPlannedRestart(t *testing.T) {
+// Only one machine has failed, and the other returns at once with its whole disk. But it has lost the note that shows this.
+func TestEventsAreTakenThoughANodeDiesDuringAnothersReboot(t *testing.T) {
 	t.Parallel()
-	knownOnlyWith(t, "no event is acknowledged", func(t *testing.T, during bool) error {
+	knownOnlyWith(t, "no event is acknowledged", func(t *testing.T, reboots bool) error {
 		s := newStage(t, 3, 1)
 		s.ack(s.home, ev("k", "a", "s", 1))
-		if s.stopForRestart(s.backup); during {
-			s.witness.Kill()
+		if s.stopForRestart(s.backup); reboots {
+			s.backup.PowerOff()
 		}
-		if s.backup.Start(); !during {
-			s.await(time.Minute, "the cluster is whole", s.Healthy)
-			s.Run(3 * time.Second)
-			s.witness.Kill()
-		}
+		s.witness.Kill()
+		s.backup.Start()
 		if !s.RunUntil(time.Minute, s.insist([]*Node{s.home}, ev("k", "b", "s", 2))) {
 			return errors.New("no event is acknowledged for a minute")
 		}

@@ -22,7 +22,7 @@ func (n *Node) stopOnPlan(begin func(*control.Control), away time.Duration) {
 			return
 		}
 		n.Do((*core.Core).Farewell)
-		n.Kill()
+		n.Part()
 		n.world.After(away, n.Start)
 	}
 	poll()

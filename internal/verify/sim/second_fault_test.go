@@ -38,7 +38,7 @@ func (s *stage) stopForRestart(n *Node) {
 	s.t.Helper()
 	n.Do(func(c *core.Core) { c.Control().Restart() })
 	s.await(time.Minute, n.Name+" may restart", func() bool { return n.Core.Control().Left() })
-	n.Kill()
+	n.Part()
 }
 
 // sized is an event that adds about so many bytes to its monitor's state.

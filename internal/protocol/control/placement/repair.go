@@ -173,7 +173,10 @@ func (s shard) inTeam(id cluster.NodeID) bool {
 }
 
 // Restarted notes that the nodes that match have a new process, which knows of no promise and whose disk may be old or empty.
-func Restarted(v *cluster.View, match func(cluster.NodeID) bool) {
+func Restarted(v *cluster.View, match func(cluster.NodeID) bool) { Resumed(v, match, nil) }
+
+// Resumed is Restarted where some disks are known to be whole.
+func Resumed(v *cluster.View, match func(cluster.NodeID) bool, whole map[cluster.NodeID]bool) {
 	for i := range v.Shards {
 		s := &v.Shards[i]
 		if !slices.ContainsFunc(s.Acceptors(), match) && !slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return match(m.Node) }) {
@@ -185,7 +188,7 @@ func Restarted(v *cluster.View, match func(cluster.NodeID) bool) {
 		for j, m := range s.Members {
 			s.Members[j].Stale = m.Stale || match(m.Node) && isKeeper(m) && s.Mode != cluster.Fresh
 		}
-		editPast(s, func(a *cluster.Acceptor) { a.Restarted = a.Restarted || match(a.Node) })
+		editPast(s, func(a *cluster.Acceptor) { a.Restarted = a.Restarted || match(a.Node) && !whole[a.Node] })
 	}
 }
 

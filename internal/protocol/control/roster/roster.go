@@ -178,6 +178,8 @@ func (l Leader) awaitsAbsent(s *state.State) (awaited bool) {
 			return false
 		case sturdy:
 			awaited = awaited || gone < ForgetAfter
+		case n.Restarting && len(s.Voters) == state.MinVoters && s.Format >= cluster.SeventhFormat: // its next process may stand in for one that dies
+			awaited = awaited || gone < limits.RestartGrace
 		case h.Ended || n.Restarting: // a new process can't vote without a majority of others
 			awaited = awaited || gone < Grace
 		default:
