@@ -71,8 +71,10 @@ func (c *Calls) resume(o *Opening, text string, done func(*Opening, error)) {
 				done(nil, request.ErrUnavailable)
 			case g.isOf(c.env.View):
 				c.resumeInPlace(o, &g, done)
-			default:
+			case g.sharedWith(c.env.View) < uint64(len(c.env.View.Histories)):
 				done(nil, c.startOver(&g))
+			default:
+				c.refuseLonger(&g, done)
 			}
 		})
 	}
@@ -94,14 +96,24 @@ func (c *Calls) resumeInPlace(o *Opening, g *given, done func(*Opening, error)) 
 	c.check(o, request.Loss{}, timeout, done)
 }
 
+// refuseLonger answers a cursor that has all of the view's histories, and more. That is evidence of a restore, which must wait until a shard
+// has gone on from the restored disks. If all shards serve with no new history, the cursor is from a copy of this cluster, such as a trial.
+func (c *Calls) refuseLonger(g *given, done func(*Opening, error)) {
+	c.barrier(0, nil, giveUpAfter, func(_ []peerproto.BarrierReply, complete bool) {
+		c.Confirm(func(err error) {
+			if err != nil || !complete || g.isOf(c.env.View) || slices.ContainsFunc(c.env.View.Shards, func(s cluster.Shard) bool { return s.Comparing() }) {
+				done(nil, request.ErrUnavailable)
+				return
+			}
+			done(nil, c.startOver(g))
+		})
+	})
+}
+
 // startOver refuses a cursor from a history that the cluster does not have. Nothing tells which verdicts its reader has had.
 func (c *Calls) startOver(g *given) error {
 	view := c.env.View
-	shared := g.sharedWith(view)
-	if shared == uint64(len(view.Histories)) {
-		return request.ErrUnavailable // no shard has gone on from the restored disks yet
-	}
-	c.heedLoss(&g.Cursor, shared)
+	c.heedLoss(&g.Cursor, g.sharedWith(view))
 	start := startCursor(view, c.env.Now)
 	c.vouchFor(&start)
 	return &request.Loss{Restored: true, Cursor: start.String()}

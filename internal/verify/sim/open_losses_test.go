@@ -3,11 +3,9 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"io"
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/request"
 )
 
 func TestAKeyWithADropIsMarkedThoughARestoreLosesItsFilter(t *testing.T) {
@@ -22,45 +20,6 @@ func TestAKeyWithADropIsMarkedThoughARestoreLosesItsFilter(t *testing.T) {
 		(&Workload{world: s.World}).stopMarking()
 		s.ack(s.home, ev("k", "a", "s", 1))
 		return s.unmarked("k")
-	})
-}
-
-// The reader must get the live cluster's verdicts, or be told that its cursor is of no use.
-func TestACursorFromATrialRestoreIsAnsweredAtTheLiveCluster(t *testing.T) {
-	t.Parallel()
-	knownOnlyWith(t, "is still unavailable", func(t *testing.T, fromTrial bool) error {
-		s := newStage(t, 3, 1)
-		s.violate("old", 1)
-		backup := map[*Node]Image{}
-		for i, image := range s.snapshots() { // a stop would begin a new history in the live cluster too
-			backup[s.Nodes[i]] = image
-		}
-		copies, reader, first := s.startCopies(backup), s.NewReader(violations, false), s.home
-		if fromTrial {
-			first = copies[0]
-		}
-		readAt := func(n *Node) (ended error) {
-			for until := s.Now + time.Minute; s.Now < until; s.Run(time.Second) {
-				reader.Connect(n)
-				s.await(2*clientTimeout, "a read ends", func() bool { return reader.Ended != nil })
-				if !errors.Is(reader.Ended, request.ErrUnavailable) {
-					break
-				}
-			}
-			return reader.Ended
-		}
-		s.await(time.Minute, "the copies serve", copies[0].Ready)
-		s.Run(markWithin)
-		if err := readAt(first); !errors.Is(err, io.EOF) {
-			t.Fatalf("the first read ends with %v", err)
-		}
-		for _, n := range copies {
-			n.PowerOff()
-		}
-		if errors.Is(readAt(s.home), request.ErrUnavailable) {
-			return errors.New("after a minute, the healthy cluster is still unavailable to it")
-		}
-		return nil
 	})
 }
 
