@@ -24,6 +24,8 @@ type CursorsCall struct {
 type Cursors struct {
 	// Kept is always true. A connector of release 5a0151f3 stores no cursor without it.
 	Kept bool `json:"kept"`
+	// Inherited says that only the brokers may know how far a connector of the topic has read. One of release 5a0151f3 then asks them.
+	Inherited bool `json:"inherited,omitempty"`
 	// Cursors has those of all topics with the name, sorted by connector and partition.
 	Cursors []cluster.Cursor `json:"cursors"`
 	// Entities lists those that have rules.

@@ -1,7 +1,10 @@
 package httpapi
 
 import (
+	"slices"
+
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -28,6 +31,7 @@ func (s *Server) postCursors(c *change) (any, error) {
 		return nil, err
 	}
 	answer := schema.Cursors{Kept: true, Cursors: []cluster.Cursor{}}
+	answer.Inherited = slices.ContainsFunc(view.Connectors, func(c rulebook.Connector) bool { return c.Topic() == call.Topic && !c.Tracked })
 	if standing.Rules != nil {
 		for _, entity := range standing.Rules.Entities() {
 			answer.Entities = append(answer.Entities, entity.Name)

@@ -76,3 +76,15 @@ func TestARemovalWithLittleRoomLeavesASignOfItsCursors(t *testing.T) {
 		t.Errorf("the topic's next connector finds %.100v", left)
 	}
 }
+
+// A connector of release 5a0151f3 takes the consumer group's offsets only if it is told so.
+func TestATopicWhoseConnectorIsOlderThanTheCursorsIsInherited(t *testing.T) {
+	h := start(t)
+	h.call("POST", connectorsPath, `{"name":"old","log":"orders.0123abcd/"}`, 200)
+	h.call("POST", connectorsPath, `{"name":"old","log":"orders.0123abcd/","tracked":true}`, 200)
+	h.call("POST", connectorsPath, `{"name":"new","log":"returns.0123abcd/","tracked":true}`, 200)
+	h.contains(h.call("POST", connectorCursorsPath, `{"topic":"orders"}`, 200), `"inherited":true`)
+	if answer := h.call("POST", connectorCursorsPath, `{"topic":"returns"}`, 200); strings.Contains(answer, "inherited") {
+		t.Errorf("a topic with cursors from its start gives %s", answer)
+	}
+}

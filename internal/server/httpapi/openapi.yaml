@@ -543,6 +543,7 @@ paths:
                 required: [kept, cursors]
                 properties:
                   kept: {type: boolean, description: "It is always true."}
+                  inherited: {type: boolean, description: "A connector of the topic is older than the cluster's cursors."}
                   cursors: {type: array, items: {$ref: "#/components/schemas/ConnectorCursor"}}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
