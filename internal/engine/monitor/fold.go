@@ -92,12 +92,14 @@ func (m *Monitor) take(e *event.Event, at place) {
 		}
 		c.edges = append(c.edges, edge)
 	}
+	stuck := false
 	if e.Resumes {
 		retired := m.readRow(m.rowOf(processRows, processOf(e.Source)))
 		if retired.lapses != nil && isEarlier(retired.broken, e.Source) {
 			m.lapse(retired.lapses.reason, "event "+wording.Name(e.ID)+" follows an event of "+wording.Clip(retired.broken)+neverReady)
 			return
 		}
+		stuck = m.flags&forgetful != 0 && !m.knowsLog(e, retired)
 		c.edges = m.followForebears(m.earlierGenerations(c.edges, e.Source), e.Source, retired)
 		if len(c.edges) > len(after) && c.edges[len(c.edges)-1].source == none {
 			newSources++
@@ -106,7 +108,6 @@ func (m *Monitor) take(e *event.Event, at place) {
 	for _, edge := range c.edges {
 		ready = ready && h.isReady(edge)
 	}
-	stuck := e.Resumes && m.flags&forgetful != 0
 	asks := e.Told != nil && e.Told.Pending && !stuck
 	var references []byte
 	if asks {

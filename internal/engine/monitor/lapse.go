@@ -152,7 +152,7 @@ func (m *Monitor) lapse(reason verdict.Reason, message string) {
 	m.endInstances(reason, message)
 	switch {
 	case !m.mayRemember(c.id.Source):
-		m.raise(forgetful)
+		m.forget()
 		m.commit(codec.Uint(m.begin(tagLapsedCount), 1)) // so that a cut comes, and makes room
 	default:
 		c.at.source = m.intern(c.id.Source)
@@ -175,7 +175,7 @@ func (l *lapses) addNotice(seq uint64) {
 // lapseNotice takes in one for which there is no room.
 func (m *Monitor) lapseNotice(id event.ID) {
 	if !m.mayRemember(id.Source) {
-		m.raise(forgetful)
+		m.forget()
 		m.raise(overflowed)
 		return
 	}

@@ -30,11 +30,21 @@ func (m *Monitor) SetTime(now time.Duration) { m.now = now }
 
 // Mark gives the monitor its one "*" verdict, unless it has it. StateLost says that the
 // monitor lacks events that it cannot name. From then on, an event that resumes an earlier
-// generation never becomes ready, because its past is not known. Dropped is only a suspicion,
+// generation never becomes ready, unless it knowsLog. Dropped is only a suspicion,
 // and blocks nothing: the client that dropped an event holds back its own later ones.
 func (m *Monitor) Mark(reason verdict.Reason, message string) {
 	m.repeatMark(reason, message)
+	if reason == verdict.StateLost {
+		m.forget()
+	}
 	m.KeepMarked(reason, message)
+}
+
+// forget notes that events may have been lost just now.
+func (m *Monitor) forget() {
+	if m.raise(forgetful); m.flags&bornMarked != 0 {
+		m.raise(lostSince)
+	}
 }
 
 // KeepMarked is Mark for a cause that is no news to a monitor which has its "*" verdict.
@@ -42,6 +52,9 @@ func (m *Monitor) KeepMarked(reason verdict.Reason, message string) {
 	m.keepMarked(reason, message)
 	switch reason {
 	case verdict.StateLost:
+		if m.flags&forgetful == 0 && m.events == 0 && len(m.history.sources) == 0 && m.setting == InFormat7 {
+			m.raise(bornMarked)
+		}
 		m.raise(forgetful)
 		m.raise(lostState)
 	case verdict.Dropped:

@@ -166,6 +166,8 @@ const (
 	untriggered  // of a rule: some older waiters may be its triggers, though their guards do not say so
 	stranded     // could not take a live rule
 	pared        // could not take its newest rules, but lacks none of them
+	bornMarked   // was born forgetful, since its shard had been reset
+	lostSince    // has had another cause to be forgetful since that birth
 	allFlags     = 1<<iota - 1
 )
 

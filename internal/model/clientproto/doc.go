@@ -11,7 +11,7 @@
 //   - Rove-Retain-Idle, in milliseconds. If a key was idle for longer, a relay first sends its earlier numbers as events of type rove.forgotten.
 //   - Rove-Clock. The client then sends a Clock before each write of events, so that the node can tell how long they were on their way.
 //   - Rove-Ages. Only then may the client state ages, and use the kinds from Sender on. A client that knows those sends the header too.
-//   - Rove-Leads, from format 7 on. Only then may a connector pass on a time that is ahead of its own clock.
+//   - Rove-Leads, from format 7 on. Only then may a connector pass on a time that is ahead of its own clock, or say that an event begins its key.
 //
 // The node's first frame is a Hello. From then on the client sends items: each event of an Events frame, and each frame with a filter,
 // Drops or Notes is one. Both ends number a connection's items 0, 1, 2 and so on, in the order sent. The node answers each item once,

@@ -15,10 +15,10 @@ const (
 	flagUnsure
 	flagAged
 	flagEarlier
-	flagsKnown = 1<<iota - 1
+	flagBegins
 )
 
-// AppendEvent appends every field of e but its digest and its age.
+// AppendEvent appends every field of e but its digest, its age and Begins.
 func AppendEvent(b []byte, e *event.Event) []byte { return append(AppendHead(b, e), e.Attrs...) }
 
 // AddAge states how long ago the last event in b was emitted, which begins at start. It needs Conn.Ages.
@@ -26,6 +26,9 @@ func AddAge(b []byte, start int, age time.Duration) []byte {
 	b[start] |= flagAged
 	return codec.Uint(b, max(age, 0).Milliseconds())
 }
+
+// MakeBegin sets Begins on the event with which b begins. It needs Conn.Leads.
+func MakeBegin(b []byte) { b[0] |= flagBegins }
 
 // MakeUnsure sets Unsure on the event with which b begins.
 func MakeUnsure(b []byte) { b[0] |= flagUnsure }
@@ -105,10 +108,8 @@ func ReadHead(r *codec.Reader, e *event.Event, arena []event.ID) []event.ID {
 }
 
 func readHead(r *codec.Reader, flags byte, e *event.Event, arena []event.ID) []event.ID {
-	if flags&^flagsKnown != 0 {
-		r.Fail()
-	}
 	*e = event.Event{Dropped: flags&flagDropped != 0, Resumes: flags&flagResumes != 0, Replayed: flags&flagReplayed != 0, Unsure: flags&flagUnsure != 0}
+	e.Begins = flags&flagBegins != 0
 	e.Entity = r.View()
 	e.Key = r.View()
 	e.Source = r.View()

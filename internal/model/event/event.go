@@ -68,6 +68,8 @@ type Event struct {
 	// event also follows all the key's events from that process's earlier
 	// generations. The sender sets it only once those are acknowledged.
 	Resumes bool
+	// Begins says that a connector takes the event for its key's first in its log. It is never stored, and is no part of the content.
+	Begins bool
 	// Unsure says that the event may have more past than is recorded. So does Lost in After.
 	Unsure bool
 	// Irregular is set with Digest, if Attrs may have an escape, a name twice or a number that no double holds. Only then can its FormerDigests differ.

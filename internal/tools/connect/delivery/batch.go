@@ -109,6 +109,9 @@ func (it *item) appendTo(frames []byte, now time.Time, to *clientproto.Conn) []b
 		if to.Ages && dated.Replayed && (d.Witnessed || d.Mapped) && !d.At.Equal(event.UnknownTime) {
 			longer = clientproto.AddAge(longer, len(frames), min(now.Sub(d.At), maxAge))
 		}
+		if it.Begins && to.Leads {
+			clientproto.MakeBegin(longer[len(frames):])
+		}
 		if len(longer)-len(frames) <= event.MaxBytes {
 			return longer
 		} else if dated.Replayed {
