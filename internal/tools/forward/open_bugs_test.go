@@ -124,20 +124,6 @@ func TestAnAlertEndsWithItsResolutionAfterAFloodOfOthers(t *testing.T) {
 	})
 }
 
-// The alerts of 5a0151f3 lack their verdict's time.
-func TestAnAlertOfAnEarlierReleaseEndsWithItsResolution(t *testing.T) {
-	t.Parallel()
-	endsOnlyWithout(t, func(w *watchedAlert, earlier bool) *alertmanager {
-		a, now := w.start(), time.Now()
-		sent := a.alertOf(w.node.mark.Load(), now, now.Add(time.Hour))
-		if earlier {
-			delete(sent.Annotations, timeAnnotation)
-		}
-		must(t, a.raise(t.Context(), sent))
-		return w.start()
-	})
-}
-
 // The key's two lives are three hours apart, under a retention of one, and a 410 falls between them.
 func TestAReusedKeysVerdictIsNoRepeatThoughTheRetentionIsRaised(t *testing.T) {
 	t.Parallel()

@@ -58,8 +58,12 @@ func verdictsOf(ctx context.Context, cluster *apiclient.Client, alerts []raised,
 	wanted, found := map[string]bool{}, map[string]verdict.Verdict{}
 	filter.Since = time.Now().UnixMilli()
 	for _, r := range alerts {
-		if r.id != "" && !r.given.IsZero() {
-			wanted[r.id], filter.Since, filter.Until = true, min(filter.Since, r.given.UnixMilli()), max(filter.Until, r.given.Add(time.Second).UnixMilli())
+		since, until := r.given.UnixMilli(), r.given.Add(time.Second).UnixMilli()
+		if r.given.IsZero() { // an alert of release 5a0151f3
+			since, until = 0, time.Now().Add(clockSlack).UnixMilli()
+		}
+		if r.id != "" {
+			wanted[r.id], filter.Since, filter.Until = true, min(filter.Since, since), max(filter.Until, until)
 		}
 	}
 	for next, more := "", len(wanted) > 0; more; {
