@@ -123,11 +123,12 @@ func (h *home) takeMarks(c *peerproto.Commit, old *replica.Record) {
 	c.Verdicts = kept
 }
 
-// reopen undoes the resolution of a monitor's "*" verdict, if it has one from no later than a cause. Unless knowsMark has agreed, it may hold the node up.
+// reopen undoes the resolution of a monitor's "*" verdict, if it has one from no later than a cause, or if a reset may have lost one.
+// Unless knowsMark has agreed, it may hold the node up.
 func (h *home) reopen(key string, rec *replica.Record, at time.Duration, reason verdict.Reason, message string) {
 	mark, index, _ := h.findMark(key, rec.LastVerdict, math.MaxInt)
 	was := mark.Resolution.Unpack()
-	if !mark.Resolved() || was.At > at {
+	if index == 0 || !mark.Resolved() && (reason != verdict.StateLost || !h.forgetful(rec)) || was.At > at {
 		return
 	}
 	note := strings.TrimSuffix(reason.String()+": "+message, ": ")

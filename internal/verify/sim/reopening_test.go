@@ -144,3 +144,25 @@ func TestAMarkBehindManyVerdictsIsReopenedAndKeptAnew(t *testing.T) {
 	s.Run(s.Retain/4 + expiryDelay)
 	s.wantOpenMarks("the retention", map[string]bool{"k": true})
 }
+
+// A forwarder delivers a verdict again only if it says that it was reopened.
+func TestAMarkWhoseResolutionARestoreHasLostIsReopened(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.conflictOn("k")
+	s.Run(markWithin)
+	backup := s.snapshots()
+	s.resolveAll(s.AnyReady(), "tidied up")
+	s.restartAll(backup, true)
+	s.Run(2 * markWithin)
+	mark := s.wantOpenMarks("the restore", map[string]bool{"k": true})["k"]
+	if !mark.Reopened() {
+		t.Fatalf("the mark is %s", verdict.AppendJSON(nil, &mark))
+	}
+	s.ack(s.AnyReady(), ev("k", "c", "s", 2))
+	s.restartHome()
+	if later := s.wantOpenMarks("a failover", map[string]bool{"k": true})["k"]; later != mark {
+		t.Errorf("with no new cause, it has become %s", verdict.AppendJSON(nil, &later))
+	}
+}
