@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -110,6 +111,21 @@ func (s *Shard) Comparing() bool {
 // MarksNewKeys reports whether a key that the shard doesn't know may be one that it lost in a reset. Only an operator ends that.
 func (v *View) MarksNewKeys(s *Shard) bool {
 	return s.Resets > 0 && s.ResetAt > max(v.MarkingStoppedAt, v.LapsedResetAt)
+}
+
+// KeepMarkingEnded is for a view that has just been migrated. Formats 1 and 2 ended a marking once the longest retention had passed, and noted
+// neither that nor a reset's epoch. Format 1 stored no retention, so the flag's stands in.
+func (v *View) KeepMarkingEnded(now, retainIdle time.Duration) {
+	var last time.Duration
+	for i := range v.Shards {
+		if v.Shards[i].ResetEpoch != 0 {
+			return
+		}
+		last = max(last, v.Shards[i].ResetAt)
+	}
+	if now-last >= cmp.Or(v.LongestTimeouts().RetainIdle, retainIdle) {
+		v.LapsedResetAt = max(v.LapsedResetAt, last)
+	}
 }
 
 // DoubtsDeadlines reports whether a timed instance of the shard may have been overdue in a history that was lost.

@@ -1,6 +1,11 @@
 package control
 
-import "rove.example/rove/internal/model/cluster"
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
 
 // Suspect has a leader probe a node at once.
 func (c *Control) Suspect(id cluster.NodeID) { c.leader.probe(id, probeTimeout) }
@@ -24,6 +29,17 @@ func AsOfRelease6(msg []byte) []byte {
 		m.Seeds = 0
 	}
 	return seal(msg[0], m)
+}
+
+// SaveAsResetInFormat2 saves the state as that release would have it after a reset of all shards at a time.
+func (c *Control) SaveAsResetInFormat2(at, retainIdle time.Duration) {
+	s := *c.state
+	s.Shards, s.Timeouts.RetainIdle = slices.Clone(s.Shards), retainIdle
+	for i := range s.Shards {
+		s.Shards[i].Resets, s.Shards[i].ResetAt = 1, at
+	}
+	c.state = &s
+	c.SaveInFormat(2)
 }
 
 // SaveInFormat saves the state as that of a cluster which still has an earlier format.
