@@ -26,7 +26,11 @@ const (
 	maxProbed = 32
 )
 
-var errRestartAsked = errors.New("it was told to restart")
+var (
+	errRestartAsked = errors.New("it was told to restart")
+	// No earlier release finds the new store's files until a start has moved them.
+	errMigrated = errors.New("its migrated store has yet to be moved into place")
+)
 
 // introduction is what a node says of itself in a handshake, once it has read its disk.
 type introduction struct {
@@ -42,6 +46,8 @@ type migration struct {
 	// words takes an operator's word to go on without the missing machines, as a channel for the answer.
 	words chan chan<- error
 	over  chan struct{}
+	// forced says that such a word has ended the wait. Its recovery must find this process, and leaves no way back.
+	forced bool
 
 	mu   sync.Mutex
 	self introduction
@@ -143,6 +149,7 @@ func (n *node) awaitCluster(ctx context.Context, self introduction) error {
 		case answer := <-n.migration.words:
 			err := control.CheckMissing()
 			if answer <- err; err == nil {
+				n.migration.forced = true
 				return nil
 			}
 		case <-time.After(pollEvery):

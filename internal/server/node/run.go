@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/tls"
@@ -98,7 +99,7 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func startsAgain(err error) bool {
-	return errors.Is(err, control.ErrSecondCluster) || errors.Is(err, control.ErrStartAgain)
+	return errors.Is(err, control.ErrSecondCluster) || errors.Is(err, control.ErrStartAgain) || errors.Is(err, errMigrated)
 }
 
 // discardStore sets the store aside. It is kept, in case it is an early copy of a disk from a cluster that still matters.
@@ -229,8 +230,12 @@ func run(ctx context.Context, cfg Config) error {
 	case err != nil:
 		return fmt.Errorf("the node had not joined, and its disk is as it was: %w", err)
 	}
+	moves := n.migration.disk.Pending() && !n.migration.forced
 	if err := n.migration.end(); err != nil {
 		return fmt.Errorf("put the migrated store in force: %w", err)
+	} else if moves {
+		handler.Close()
+		return cmp.Or(closeStore(n.store.Close), errMigrated)
 	}
 	go func() { failed <- n.loop(loopCtx) }()
 	go n.watchLoop(loopCtx)

@@ -159,6 +159,16 @@ func allKeys(c contents) []string {
 	return keys
 }
 
+// checkMarks wants each store where the release of its format looks for it, and with the only mark that it opens.
+func (f fleet) checkMarks(c contents) {
+	for _, n := range f.Nodes {
+		format, err := os.ReadFile(filepath.Join(n.Dir, "store", "FORMAT"))
+		if want := fmt.Sprintf("rove store %d\n", max(c.Format, cluster.OldestFormat)); string(format) != want {
+			f.Errorf("%s is marked %q, want %q (%v)", n.Name, format, want, err)
+		}
+	}
+}
+
 // checkRestart reads back what this version has written on top of the fixture.
 func (f fleet) checkRestart(c contents) {
 	verdicts := map[string][]verdict.Verdict{}
@@ -166,16 +176,12 @@ func (f fleet) checkRestart(c contents) {
 		verdicts[key] = f.monitor(key).Verdicts
 	}
 	f.killAll()
+	f.checkMarks(c)
 	for _, n := range f.Nodes {
 		must(f.T, n.Start())
 	}
 	must(f.T, f.WaitHealthy(f.Context()))
-	for _, n := range f.Nodes {
-		format, err := os.ReadFile(filepath.Join(n.Dir, "store", "FORMAT"))
-		if want := fmt.Sprintf("rove store %d\n", max(c.Format, cluster.OldestFormat)); string(format) != want {
-			f.Errorf("%s is marked %q, want %q (%v)", n.Name, format, want, err)
-		}
-	}
+	f.checkMarks(c)
 	for key, want := range verdicts {
 		if got := f.monitor(key).Verdicts; !reflect.DeepEqual(got, want) {
 			f.Errorf("after a restart, %s has the verdicts %+v, want %+v", key, got, want)
