@@ -10,4 +10,4 @@
 
 **Cost.** The log is replayed twice, once in a disk's life.
 
-**Test.** The known bug's test copied a node's steps, so it could not see this fix. `TestEveryFixtureOpens` now looks at the disks of real nodes that were killed after their first start.
+**Test.** The known bug's test copied a node's steps, so it could not see this fix. `TestEveryFixtureOpens` now looks at the disks of real nodes that were killed after their first start. The tester's script rolls beside `5a0151f3`, which no longer works, so we stopped and started all nodes instead.
