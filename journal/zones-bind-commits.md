@@ -12,6 +12,4 @@ A zone whose nodes are all leaving does not make up the three, [unless their han
 
 The way out is `Settings.LoneZone`, which `rove recover` sets. To mark the missing nodes as removed would make them drain and exit when a cut heals. `Node.Presumed` would have done without a new field, but a node that finds itself presumed gives up its pledge to a founding.
 
-## What is left
-
-The group still grows from three voters to five, and shrinks back, through four. For that step, one of three zones has half of the votes. To avoid it takes a joint change of two voters at once, which nodes of the last release could not follow (`TestTheGroupOutlivesAZoneThatGoesWhileItGrowsToFive`).
+The group of voters [no longer passes through four](bugs/four-voters-hung-on-a-zone.md).

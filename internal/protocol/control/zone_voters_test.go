@@ -1,13 +1,11 @@
 package control_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestANodeWithoutShardsNeverMakesTheGroupHangOnAZone(t *testing.T) {
@@ -57,25 +55,39 @@ func TestTheGroupOutlivesAZoneThatGoesWhileItsVoterLeaves(t *testing.T) {
 	}
 }
 
-func TestTheGroupOutlivesAZoneThatGoesWhileItGrowsToFive(t *testing.T) {
-	t.Parallel()
-	w := zoned(t, 1, "abca")
-	fifth := w.add()
-	fifth.zone = "b"
-	fifth.start()
-	for began := w.now; w.voterCount() == 3; w.run(ms / 10) {
-		if w.now-began > 10*time.Second {
-			t.Fatal("the group does not grow")
+// outlivesEachZone loses each zone in turn at each of the first moments after a change has altered the number of voters.
+func outlivesEachZone(t *testing.T, zones string, change func(*world)) {
+	for _, zone := range "abc" {
+		for delay := time.Duration(0); delay < 30*ms; delay += 9 * ms {
+			w := zoned(t, 1, zones)
+			voters := w.voterCount()
+			change(w)
+			for began := w.now; w.voterCount() == voters; w.run(ms / 10) {
+				if w.now-began > time.Minute {
+					t.Fatal("the group keeps its size")
+				}
+			}
+			w.run(delay)
+			kill(w.inZone(zone)...)
+			if w.run(5 * time.Second); !slices.ContainsFunc(w.alive(), func(m *machine) bool { return m.Leader() != 0 }) {
+				t.Fatalf("after %v, the zones but %c have no leader", delay, zone)
+			}
 		}
 	}
-	zone := 'a'
-	if slices.Contains(w.voters(), fifth) {
-		zone = 'b'
+}
+
+func TestTheGroupOutlivesAZoneThatGoesWhileItGrowsToFive(t *testing.T) {
+	t.Parallel()
+	outlivesEachZone(t, "abca", func(w *world) {
+		fifth := w.add()
+		fifth.zone = "b"
+		fifth.start()
+	})
+}
+
+func TestTheGroupOutlivesAZoneThatGoesWhileItShrinksToThree(t *testing.T) {
+	t.Parallel()
+	for _, leaving := range []int{0, 4} {
+		outlivesEachZone(t, "abcab", func(w *world) { w.nodes[leaving].Leave() })
 	}
-	kill(w.inZone(zone)...)
-	var broken error
-	if w.run(20 * time.Second); !slices.ContainsFunc(w.alive(), func(m *machine) bool { return m.Leader() != 0 }) {
-		broken = errors.New("the two other zones have no leader")
-	}
-	known.Bug(t, broken, "no leader")
 }

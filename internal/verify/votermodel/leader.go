@@ -31,10 +31,10 @@ func (p *process) lead() bool {
 	if w.wanted > lastWrite(old) {
 		next.Puts = []state.Put{{Request: w.wanted}}
 	}
-	add, remove := leader.Update(next)
+	change := leader.Update(next)
 	switch heir := p.heir(leader); {
 	case old.Mark.Term != mark.Term || !old.Same(next):
-		p.group.Propose(state.Diff(old, next), add, remove)
+		p.group.Propose(state.Diff(old, next), change)
 	case heir != 0:
 		p.group.Transfer(heir)
 	default:

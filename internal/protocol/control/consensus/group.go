@@ -52,7 +52,6 @@ type Group struct {
 	synced  uint64
 	base    Mark // the last applied entry with a payload
 	applied uint64
-	joint   bool // a voter is being replaced
 	// readRound is the last round of Read that a majority confirmed, at readIndex.
 	readRound, readIndex uint64
 }
@@ -66,12 +65,12 @@ func (s *storage) Snapshot() (*pb.Snapshot, error) {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(first - 1), Term: &term}}, err
 }
 
-// Voters has the Raft ids of a group. While one is being replaced, Before has those from before, and a majority of each is needed.
+// Voters has the Raft ids of a group. During a joint change, Before has those from before, and a majority of each is needed.
 type Voters struct{ IDs, Before []uint64 }
 
 // Start runs voter id from a log. The voters are those in force at the log's base.
 func Start(id uint64, voters Voters, l Log, host Host) *Group {
-	g := &Group{id: id, host: host, storage: &storage{raft.NewMemoryStorage()}, base: l.Base, applied: l.Base.Index, joint: len(voters.Before) > 0}
+	g := &Group{id: id, host: host, storage: &storage{raft.NewMemoryStorage()}, base: l.Base, applied: l.Base.Index}
 	g.run(func() {
 		start := &pb.SnapshotMetadata{Index: &l.Base.Index, Term: &l.Base.Term, ConfState: &pb.ConfState{Voters: voters.IDs, VotersOutgoing: voters.Before}}
 		must(g.storage.ApplySnapshot(&pb.Snapshot{Metadata: start}))
@@ -151,7 +150,7 @@ func (g *Group) apply(m *pb.Message) {
 	for _, e := range m.Entries {
 		payload, change := open(e)
 		if change != nil {
-			g.joint = len(g.node.ApplyConfChange(change).GetVotersOutgoing()) > 0
+			g.node.ApplyConfChange(change)
 		}
 		if len(payload) > 0 {
 			must(g.host.Commit(payload))
@@ -240,20 +239,29 @@ func (g *Group) Next() (next Mark, ok bool) {
 	return Mark{Term: g.Term(), Index: g.applied + 1}, ok
 }
 
-// Propose appends a payload. If add or remove is not 0, that voter comes or goes with it.
-// Both together begin a replacement. The next change of voters must remove that one, and ends it.
-func (g *Group) Propose(payload []byte, add, remove uint64) {
+// Change is one of the voters. Several at once begin a joint consensus, and the next change must end that.
+type Change struct {
+	Add, Remove []uint64
+	Ends        bool
+}
+
+// Propose appends a payload, and any change that goes with it.
+func (g *Group) Propose(payload []byte, c Change) {
+	var changes []*pb.ConfChangeSingle
+	for _, id := range c.Add {
+		changes = append(changes, &pb.ConfChangeSingle{Type: pb.ConfChangeAddNode.Enum(), NodeId: &id})
+	}
+	for _, id := range c.Remove {
+		changes = append(changes, &pb.ConfChangeSingle{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+	}
 	g.run(func() {
 		switch {
-		case add != 0 && remove != 0:
-			changes := []*pb.ConfChangeSingle{{Type: pb.ConfChangeAddNode.Enum(), NodeId: &add}, {Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &remove}}
-			must(g.node.ProposeConfChange(&pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes, Context: payload}))
-		case remove != 0 && g.joint:
+		case c.Ends:
 			must(g.node.ProposeConfChange(&pb.ConfChangeV2{Context: payload}))
-		case add != 0:
-			must(g.node.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &add, Context: payload}))
-		case remove != 0:
-			must(g.node.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &remove, Context: payload}))
+		case len(changes) > 1:
+			must(g.node.ProposeConfChange(&pb.ConfChangeV2{Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes, Context: payload}))
+		case len(changes) == 1:
+			must(g.node.ProposeConfChange(&pb.ConfChange{Type: changes[0].Type, NodeId: changes[0].NodeId, Context: payload}))
 		default:
 			must(g.node.Propose(payload))
 		}

@@ -78,8 +78,8 @@ func (l Leader) successor(s *state.State, voter cluster.NodeID) *cluster.Node {
 // Yields reports whether a leader should pass the lead on to another voter, so that it can lose its vote.
 func (l Leader) Yields(self, heir *cluster.Node) bool {
 	s := l.Committed
-	if going := s.Going(); going.ID != 0 {
-		return going.Node == self.ID
+	if s.IsJoint() {
+		return s.VoterOf(self.ID).Goes
 	}
 	if !s.MayVote(self, 0) && (len(s.Voters) < state.MaxVoters || !hasVoterDown(s)) { // a holder that is down for a moment changes nothing
 		return heir.Lasts() && s.MayVote(heir, 0)

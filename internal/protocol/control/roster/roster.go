@@ -1,10 +1,11 @@
 // Package roster decides who votes in the control group, and when a restarted voter may do so again. It keeps no state.
 //
-// The voters change one at a time, under three rules:
+// The voters change under three rules:
 //
 //   - The voters that last can restart the group by themselves, so the loss of short-lived nodes stops nothing.
 //   - A voter that is away gives its vote to a successor. Without one, the group shrinks only once it is given up.
 //   - A zone may go at any time. So from format 6 on, whoever is a majority before a replacement and after it is one all the way.
+//     From format 7 on, a group in zones also goes between three and five in one step.
 package roster
 
 import (
@@ -14,6 +15,7 @@ import (
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -73,14 +75,30 @@ func (l Leader) recordSyncs(next *state.State) (awaited bool) {
 	return awaited
 }
 
-// Update adds or removes at most one voter in a draft, and returns its Raft id. With both, it begins a replacement.
-func (l Leader) Update(next *state.State) (add, remove uint64) {
+// Update changes the voters of a draft, and returns what Raft must do with it.
+func (l Leader) Update(next *state.State) (c consensus.Change) {
 	if l.recordSyncs(next) {
-		return 0, 0
+		return c
 	}
-	if going := next.Going(); going.ID != 0 {
-		return 0, l.endReplacement(next, going)
+	if next.IsJoint() {
+		return consensus.Change{Ends: l.endJoint(next)}
 	}
+	before := next.Voters
+	add, remove := l.step(next)
+	if add != 0 {
+		c.Add = []uint64{add}
+	}
+	if remove != 0 {
+		c.Remove = []uint64{remove}
+	}
+	if len(next.Voters) == evenVoters && !next.IsJoint() && len(before) != evenVoters && l.Committed.Format >= cluster.SeventhFormat && next.HasZones() {
+		return l.skipFour(next, before, c)
+	}
+	return c
+}
+
+// step adds or removes at most one voter in a draft, and returns its Raft id. With both, it begins a replacement.
+func (l Leader) step(next *state.State) (add, remove uint64) {
 	unfit, spare, allWell := l.review(next)
 	voters, wanted := slices.Clone(next.Voters), next.VotersWanted()
 	var candidate *cluster.Node
@@ -139,17 +157,17 @@ func (l Leader) beginReplacement(next *state.State, going state.Voter, successor
 	return next.Index, going.ID
 }
 
-// endReplacement removes the voter that goes, unless that has come to lead.
-func (l Leader) endReplacement(next *state.State, going state.Voter) (remove uint64) {
-	if going.ID == l.ID {
-		return 0
+// endJoint removes the voters that go, unless one of them has come to lead.
+func (l Leader) endJoint(next *state.State) (ended bool) {
+	if slices.ContainsFunc(next.Voters, func(v state.Voter) bool { return v.Goes && v.ID == l.ID }) {
+		return false
 	}
-	voters := without(next.Voters, going.ID)
+	voters := next.Electorates()[0]
 	for i := range voters {
 		voters[i].Comes = false
 	}
 	next.SetVoters(voters)
-	return going.ID
+	return true
 }
 
 func without(voters []state.Voter, id uint64) []state.Voter {

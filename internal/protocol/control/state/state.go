@@ -20,7 +20,7 @@ type Voter struct {
 	// Incarnation is the process that was appointed. Any other must compare disks before it votes.
 	// Once a process has the log on its disk, this is the complement of its incarnation.
 	Incarnation uint64 `proto:"3"`
-	// While a voter is being replaced, it Goes and its successor Comes: see Electorates.
+	// During a joint change, a voter may be one that Goes or Comes: see Electorates.
 	Goes  bool `proto:"4"`
 	Comes bool `proto:"5"`
 }
@@ -97,19 +97,14 @@ func (s *State) VoterIDs() (ids consensus.Voters) {
 	return ids
 }
 
-// Going returns the voter that is being replaced. Its ID is 0 if there is none.
-func (s *State) Going() Voter {
-	for _, v := range s.Voters {
-		if v.Goes {
-			return v
-		}
-	}
-	return Voter{}
+// IsJoint reports whether a change of several voters has begun, and has yet to end.
+func (s *State) IsJoint() bool {
+	return slices.ContainsFunc(s.Voters, func(v Voter) bool { return v.Goes || v.Comes })
 }
 
-// Electorates returns the voters. While one is being replaced, it returns those after that and those before (Raft's joint consensus).
+// Electorates returns the voters. While it IsJoint, it returns those after that and those before (Raft's joint consensus).
 func (s *State) Electorates() [][]Voter {
-	if s.Going().ID == 0 {
+	if !s.IsJoint() {
 		return [][]Voter{s.Voters}
 	}
 	return [][]Voter{
