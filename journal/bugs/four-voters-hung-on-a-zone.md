@@ -5,7 +5,7 @@
 **Fix.** From format 7 on, a cluster with zones adds or removes both voters in one joint change, as it already replaced one. The roster chooses the first voter as before, and then looks for the second.
 A sound group of three waits until the leader has heard from both newcomers. A group of five gives up a second voter only if the other three are well and outlive any zone.
 
-**What still passes through four.** A group that has a voter down or unfit takes the first newcomer at once, and one that has no three sound voters in three zones removes one at a time. Neither outlives every zone to begin with.
+**What still passes through four.** A group that has a voter down or unfit takes the first newcomer at once, and one that has no three sound voters in three zones removes one at a time.
 
 **Not done.** Clusters with no zones keep the single steps, since four voters there outlive what three do. The model of the voters has no zones, so it checks joint changes only as replacements.
 
