@@ -43,7 +43,7 @@ func checkLength(r *http.Request) error {
 }
 
 // readBody fills p, taking its room from the budget first. It sets the body's place once its first chunk has come.
-func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body, place *ingest.Place) error {
+func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body, place *ingest.Place, extra *overtime) error {
 	body := s.watchUpload(w, r.Body)
 	defer body.end()
 	stated, limit := r.ContentLength >= 0, event.MaxBodyBytes
@@ -57,6 +57,9 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body
 		}
 		asked := time.Now()
 		text, ok := p.Grow(r.Context(), size, timeout)
+		if !ok && stated && filled > 0 {
+			text, ok = s.awaitRoom(r.Context(), p, size, extra)
+		}
 		if !ok {
 			p.Truncate(filled)
 			return errBusy
@@ -82,6 +85,30 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body
 		}
 		return nil
 	}
+}
+
+// overtime is how long a body has waited for room past postTimeout. Its last bytes may have waited as long at its sender.
+type overtime struct{ from, to time.Time }
+
+// without returns when a byte would have arrived if there had been no such wait.
+func (o overtime) without(arrived time.Time) time.Time {
+	return arrived.Add(-min(max(arrived.Sub(o.from), 0), o.to.Sub(o.from)))
+}
+
+// waitsOn reports whether a large body should stay in a line that it has been in since a time.
+// A refusal costs a reading of the whole body and brings another try, so it is for a line that is too long or stands still.
+func (s *Server) waitsOn(since time.Time) bool {
+	return time.Since(since) < movingTimeout && time.Since(s.ingest.MovedAt()) < quotaTimeout
+}
+
+// awaitRoom is Grow for a body whose postTimeout is over. It goes in steps, and before each has the deadlines wait for the body.
+func (s *Server) awaitRoom(ctx context.Context, p *ingest.Body, size int, extra *overtime) (text []byte, ok bool) {
+	for extra.from = time.Now(); !ok && ctx.Err() == nil && s.waitsOn(extra.from); {
+		s.backend.NoteUnread(postTimeout + time.Since(extra.from))
+		text, ok = p.Grow(ctx, size, postTimeout)
+	}
+	extra.to = time.Now()
+	return text, ok
 }
 
 // upload is a body that holds room while it arrives. It is cut off if it stalls while others wait for room.
@@ -187,7 +214,7 @@ func (b *gzipBody) Read(p []byte) (n int, err error) {
 }
 
 // noteAnswers has the deadlines wait that a body which is refused unparsed may meet, and its next try count from this one.
-func (s *Server) noteAnswers(w http.ResponseWriter, r *http.Request, standing *Standing, p *ingest.Body, arrived time.Time, stalled bool) {
+func (s *Server) noteAnswers(w http.ResponseWriter, r *http.Request, standing *Standing, p *ingest.Body, arrived time.Time, extra overtime, stalled bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), skimTimeout)
 	defer cancel()
 	answers := s.ingest.Answers(ctx, *cmp.Or(standing.AnswerTypes, &[]string{clientproto.EveryType}), p, func() io.Reader {
@@ -198,7 +225,7 @@ func (s *Server) noteAnswers(w http.ResponseWriter, r *http.Request, standing *S
 		return r.Body
 	})
 	if arrived.IsZero() { // it had not all been read
-		arrived = connectionOf(r).lastArrival()
+		arrived = extra.without(connectionOf(r).lastArrival())
 	}
 	s.backend.NoteWaiting(answers, time.Since(arrived))
 	s.backend.NoteUnread(time.Since(arrived)) // another event may wait for one of the rest

@@ -208,10 +208,10 @@ func notedOf429(t *testing.T, first, last string) (noted []string) {
 	h.must(err)
 	stalling := strings.Repeat(paddedLine("stall", 64<<10), 64)
 	var wg sync.WaitGroup
-	for range 4 {
+	for i := range 4 { // in turn, so that no line moves
 		wg.Go(func() { _, _ = h.client.Post(t.Context(), []byte(stalling)) })
+		h.eventually("the body is waiting", func() bool { return h.waiting() == (i+1)*64 })
 	}
-	h.eventually("four bodies are waiting", func() bool { return h.waiting() == 4*64 })
 	h.refused(h.post(first+strings.Repeat(paddedLine("cleared", 64<<10), 63)+last, 429), schema.Busy, 0)
 	h.locked(func() { noted = slices.Clone(h.noted) })
 	h.release()

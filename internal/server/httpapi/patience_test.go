@@ -1,13 +1,17 @@
 package httpapi
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/server/ingest"
 )
 
@@ -34,7 +38,7 @@ func TestABodyOfNoStatedLengthWaitsForRoomOnlyOnce(t *testing.T) {
 		}
 	}()
 	r, began := httptest.NewRequestWithContext(t.Context(), http.MethodPost, eventsPath, io.MultiReader(strings.NewReader(strings.Repeat("\n", 3<<20)))), time.Now()
-	err := s.readBody(httptest.NewRecorder(), r, s.ingest.NewBody(), new(ingest.Place))
+	err := s.readBody(httptest.NewRecorder(), r, s.ingest.NewBody(), new(ingest.Place), new(overtime))
 	if waited := time.Since(began); err == nil {
 		t.Errorf("it got its room after waiting %v", waited)
 	}
@@ -47,4 +51,79 @@ func TestConflictsThatNobodyReadsGiveTheirRoomBack(t *testing.T) {
 	c.write(rawPost(strings.Repeat(strings.Replace(line("K", "conflict"), "K", strings.Repeat("\u2028", 20_000), 1), 60)))
 	c.eventually("the body is answered", func() bool { return len(c.taken()) == 60 })
 	c.eventually("its room is given back", func() bool { return c.server.ingest.Load().Bytes == 0 })
+}
+
+// moveLine fills the quota with large bodies, of which one more is let in at each step.
+func moveLine(s *Server, steps int, step time.Duration) {
+	text, turns := bytes.Repeat([]byte{'\n'}, request.FirstSharedQuota), make(chan *ingest.Turn, steps+1)
+	for range cap(turns) {
+		turn := s.ingest.NewTurn(text, nil)
+		turn.Await(func() { turns <- turn })
+	}
+	go func() {
+		for range steps {
+			time.Sleep(step)
+			taken := s.ingest.NewBody()
+			taken.Use(<-turns)
+			taken.Pass()
+		}
+	}()
+}
+
+// Each refusal has the node read the whole body, so at five for a body it spent a third of its time on them.
+func TestALargeBodyStaysInALineThatMoves(t *testing.T) {
+	const step = 150 * time.Millisecond
+	text := strings.Repeat(line("A", "paid"), 4000)
+	for name, c := range map[string]struct {
+		steps        int
+		freed, ended time.Duration // when there is room, and when the wait for that is over
+	}{
+		"it moves":        {30, 1500 * time.Millisecond, 1500 * time.Millisecond},
+		"it stands still": {0, 1500 * time.Millisecond, postTimeout},
+		"it is too long":  {30, 4 * time.Second, postTimeout + movingTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			backend := newFake()
+			s, began := &Server{ingest: ingest.New(t.Context(), nil, nil, nil), backend: backend}, time.Now()
+			for other, ok := s.ingest.NewBody(), true; ok; other = s.ingest.NewBody() {
+				if _, ok = other.Grow(t.Context(), 1<<20, 0); ok {
+					time.AfterFunc(c.freed, other.Recycle)
+				}
+			}
+			moveLine(s, c.steps, step)
+			var extra overtime
+			r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, eventsPath, strings.NewReader(text))
+			err := s.readBody(httptest.NewRecorder(), r, s.ingest.NewBody(), new(ingest.Place), &extra)
+			if waited := time.Since(began); waited != c.ended || (err == nil) != (c.freed == c.ended) {
+				t.Errorf("%s: the wait ended after %v with %v", name, waited, err)
+			}
+			if last, first := extra.without(time.Now()).Sub(began), extra.without(began); last != postTimeout || !first.Equal(began) {
+				t.Errorf("%s: its last byte counts from %v after its first, and that from %v", name, last, first.Sub(began))
+			}
+			if want := int((c.ended - 1) / postTimeout); len(backend.noted) != want {
+				t.Errorf("%s: deadlines were held for it %d times, and not %d", name, len(backend.noted), want)
+			}
+		})
+	}
+}
+
+func TestALargeBodyWaitsOnForAQuotaThatMoves(t *testing.T) {
+	const step = 150 * time.Millisecond
+	for steps, want := range map[int]time.Duration{0: quotaTimeout, 40: movingTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			s := &Server{ingest: ingest.New(t.Context(), nil, nil, nil), backend: newFake()}
+			moveLine(s, steps, step)
+			time.Sleep(time.Millisecond) // so that it is the youngest
+			r, began := httptest.NewRequestWithContext(t.Context(), http.MethodPost, eventsPath, strings.NewReader(strings.Repeat(line("A", "paid"), 100))), time.Now()
+			p := s.ingest.NewBody()
+			if err := s.readBody(httptest.NewRecorder(), r, p, new(ingest.Place), new(overtime)); err != nil {
+				t.Fatal(err)
+			}
+			if err := s.awaitQuota(r, p, began, began.Add(answerTimeout)); !errors.Is(err, errBusy) || time.Since(began) != want {
+				t.Errorf("behind %d bodies that were let in, the wait ended after %v with %v", steps, time.Since(began), err)
+			}
+		})
+	}
 }

@@ -35,7 +35,8 @@ type budget struct {
 	// usedLightly is the part that light claims took. They have the room past heavyLimit, whatever others were charged.
 	usedLightly  int
 	light, heavy line
-	asked        uint64 // claims that had to wait
+	asked        uint64    // claims that had to wait
+	movedAt      time.Time // when a heavy one of those was last granted
 }
 
 // share is what one body or frame holds of the budget.
@@ -189,7 +190,9 @@ func (b *budget) setLimits(limit, heavyLimit int) {
 func (b *budget) grant(l *line) {
 	for len(*l) > 0 && b.take((*l)[0]) {
 		c := (*l)[0]
-		heap.Pop(l)
+		if heap.Pop(l); c.heavy {
+			b.movedAt = time.Now()
+		}
 		c.granted()
 	}
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"time"
 
 	"rove.example/rove/internal/model/request"
 )
@@ -51,6 +52,13 @@ func (t *Turn) GiveUp() bool {
 
 // Use gives a new body the part of the quota that a turn was granted, so that TakeIn need not wait.
 func (b *Body) Use(t *Turn) { b.queued = t.share }
+
+// MovedAt is when a large body that had waited for the quota last got it.
+func (s *Server) MovedAt() time.Time {
+	s.bodyQuota.mu.Lock()
+	defer s.bodyQuota.mu.Unlock()
+	return s.bodyQuota.movedAt
+}
 
 // Crowded reports whether bodies wait for the quota.
 func (s *Server) Crowded() bool { return s.bodyQuota.load().ForRoom > 0 }
