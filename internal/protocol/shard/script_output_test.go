@@ -96,8 +96,8 @@ func (s *scene) rows(n *sim.Node) (rows []string) {
 		for bit, flag := range []string{"ended", "open", "marked", "reborn", "expired"} {
 			row += when(rec.Flags>>bit&1 != 0, ", "+flag)
 		}
-		row += when(rec.Deadline == 1, ", due at once")
-		row += when(rec.Deadline > 1, fmt.Sprint(", due in ", (rec.Deadline-rec.Touched).Round(time.Second)))
+		row += when(rec.Deadline != 0 && rec.Deadline < time.Second, ", due at once")
+		row += when(rec.Deadline >= time.Second, fmt.Sprint(", due in ", (rec.Deadline-rec.Touched).Round(time.Second)))
 		rows = append(rows, row+when(len(rec.State) == 0, ", no state"))
 	}
 	for b := range tables.Batches(0) {
