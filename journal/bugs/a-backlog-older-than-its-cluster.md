@@ -13,13 +13,13 @@ But nothing has been stamped before the first rules. So a process that gets its 
 |---|---|
 | Negative stamps | 0 means "none" in dozens of fields, and times are stored unsigned. |
 | `overdue` for every trigger from before the founding | It makes the first import of any backlog inconclusive. |
-| An origin beyond the greatest age, ten years | Each time takes nine bytes, and sums with `MaxTimeout` come near to overflow. |
-| 400 days | Chosen. It is a multiple of every short period, and times keep eight bytes for another 14 months. |
+| An origin beyond the greatest age, ten years | Sums with `MaxTimeout` come near to overflow. |
+| 400 days | Chosen. It is a multiple of every short period, and leaves room for any real backlog. |
 
-**Cost.** A stored or sent time takes eight bytes from the start, as it does in any cluster after a week. It took six in the first hour. No format changes, and nodes of `13add524` work in such a cluster. Timely answers of an older backlog can be `overdue` at those.
+**Cost.** A time in milliseconds, as headers and most frames have it, takes six bytes, where it took five from a cluster's fourth day to its 398th. We saw that late: an origin of 100 days would have saved that byte for ten months. One in nanoseconds takes eight, as in any cluster after a week. No format changes, and nodes of `13add524` work in such a cluster. Timely answers of an older backlog can be `overdue` at those.
 A cluster that an earlier release has founded keeps its origin, since a step of its time would expire everything.
 
-**What it moved.** Two of about 800 scripts failed. One had written a time as one second from zero. `TestAStarvedClusterMarksLostStatesInTime` had met its 27 s with under one turn to spare. It misses them by a turn with an origin of 14 or 35 minutes too, and meets them with 16 or 20.
+**What it moved.** Three scripts failed. Two had written a time as so many seconds from zero. `TestAStarvedClusterMarksLostStatesInTime` had met its 27 s with under one turn to spare. It misses them by a turn with an origin of 14 or 35 minutes too, and meets them with 16 or 20.
 That is [its known bug](late-marks-on-a-starved-cluster.md), which it now shows in some draws, with a limit of 6 s more in all.
 
 **Test.** `TestALateAnswerDoesNotPassInABacklogThatIsOlderThanTheCluster`. On real nodes, six of six late answers were then `overdue` and six of six timely ones passed, also at a node that had restarted.
