@@ -82,14 +82,18 @@ func TestALargeBodyStaysInALineThatMoves(t *testing.T) {
 		"it stands still": {0, 1500 * time.Millisecond, postTimeout},
 		"it is too long":  {30, 4 * time.Second, postTimeout + movingTimeout},
 	} {
+		backend := newFake()
+		s := &Server{ingest: ingest.New(t.Context(), nil, nil, nil), backend: backend}
+		var others []*ingest.Body // One that is made in the bubble must never be recycled, since other tests would get its channel.
+		for ok := true; ok; {
+			others = append(others, s.ingest.NewBody())
+			_, ok = others[len(others)-1].Grow(t.Context(), 1<<20, 0)
+		}
 		synctest.Test(t, func(t *testing.T) {
 			defer time.Sleep(time.Minute)
-			backend := newFake()
-			s, began := &Server{ingest: ingest.New(t.Context(), nil, nil, nil), backend: backend}, time.Now()
-			for other, ok := s.ingest.NewBody(), true; ok; other = s.ingest.NewBody() {
-				if _, ok = other.Grow(t.Context(), 1<<20, 0); ok {
-					time.AfterFunc(c.freed, other.Recycle)
-				}
+			began := time.Now()
+			for _, other := range others {
+				time.AfterFunc(c.freed, other.Recycle)
 			}
 			moveLine(s, c.steps, step)
 			var extra overtime
