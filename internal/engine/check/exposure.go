@@ -23,7 +23,8 @@ import (
 
 // Coverage says which arrivals are known.
 type Coverage struct {
-	gaps []cluster.Span // in order, and apart
+	// blind has those of the gaps across which a key's numbers prove nothing.
+	gaps, blind spans
 	// Any event may be missing after through, and up to begun unless that is 0.
 	begun, through time.Duration
 	// losses has the times in which a process that was given up may have run, in the order of silences, which has when each was last heard.
@@ -61,13 +62,12 @@ func NewCoverage(through time.Time) *Coverage {
 }
 
 // AddGap says that events which arrived between two times may be missing.
-func (c *Coverage) AddGap(from, to time.Time) {
-	gap := cluster.Span{From: clockOf(from) - clockSlack, To: clockOf(to) + clockSlack}
-	first, end := c.firstEnding(gap.From), c.firstEnding(gap.From)
-	for ; end < len(c.gaps) && c.gaps[end].From <= gap.To; end++ {
-		gap = cluster.Span{From: min(gap.From, c.gaps[end].From), To: max(gap.To, c.gaps[end].To)}
-	}
-	c.gaps = slices.Replace(c.gaps, first, end, gap)
+func (c *Coverage) AddGap(from, to time.Time) { c.gaps.add(from, to) }
+
+// AddBlindGap is AddGap for a time in which more than events may be missing, or monitors may have gone back.
+func (c *Coverage) AddBlindGap(from, to time.Time) {
+	c.gaps.add(from, to)
+	c.blind.add(from, to)
 }
 
 // AddBeginning is AddGap for the time before an archive began. It marks no key, since every key that was live then would get a mark.
@@ -85,17 +85,25 @@ func (c *Coverage) lossesAt(due time.Duration) []cluster.Span {
 	return c.losses[:count]
 }
 
-func (c *Coverage) firstEnding(from time.Duration) int {
-	return sort.Search(len(c.gaps), func(i int) bool { return c.gaps[i].To >= from })
+// spans are in order, and apart.
+type spans []cluster.Span
+
+func (s *spans) add(from, to time.Time) {
+	gap := cluster.Span{From: clockOf(from) - clockSlack, To: clockOf(to) + clockSlack}
+	first, end := s.firstEnding(gap.From), s.firstEnding(gap.From)
+	for ; end < len(*s) && (*s)[end].From <= gap.To; end++ {
+		gap = cluster.Span{From: min(gap.From, (*s)[end].From), To: max(gap.To, (*s)[end].To)}
+	}
+	*s = slices.Replace(*s, first, end, gap)
 }
 
-func (c *Coverage) hasGap(from, to time.Duration) bool {
-	return c.begun != 0 && from <= c.begun || c.hasLaterGap(from, to)
+func (s *spans) firstEnding(from time.Duration) int {
+	return sort.Search(len(*s), func(i int) bool { return (*s)[i].To >= from })
 }
 
-func (c *Coverage) hasLaterGap(from, to time.Duration) bool {
-	i := c.firstEnding(from)
-	return to > c.through || i < len(c.gaps) && c.gaps[i].From <= to
+func (s *spans) overlap(from, to time.Duration) bool {
+	i := s.firstEnding(from)
+	return i < len(*s) && (*s)[i].From <= to
 }
 
 // exposure is what the gaps mean for one key.
@@ -109,6 +117,20 @@ type exposure struct {
 	doubted bool // some event is only unsure in this history
 	// Up to clear, the key has met no gap. After it has, clear is Forever.
 	clear time.Duration
+	// number is the highest so far, which came at numberedAt. Between the ends of whole, the history lacks no event that was stored.
+	number     uint64
+	numberedAt time.Duration
+	whole      cluster.Span
+}
+
+// hasGap reports whether the key may lack an event from between two times.
+func (x *exposure) hasGap(from, to time.Duration) bool {
+	return x.begun != 0 && from <= x.begun && (x.whole.From != 0 || x.whole.To <= min(x.begun, to-1)) || x.hasLaterGap(from, to)
+}
+
+func (x *exposure) hasLaterGap(from, to time.Duration) bool {
+	return to > x.through || x.blind.overlap(from, to) ||
+		x.whole.From != 0 && from <= x.whole.From && x.gaps.overlap(from, min(to, x.whole.From)) || to > x.whole.To && x.gaps.overlap(max(from, x.whole.To), to)
 }
 
 // begin takes the key's first events. Any before them would have waited for those, or have expired with their monitor.

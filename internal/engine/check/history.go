@@ -64,6 +64,7 @@ type History struct {
 	// The window's events are yet to be folded. They keep their arrivals, whatever their order.
 	window           []event.Event
 	arrivals         []time.Duration
+	folds            []Fold
 	heard            []time.Duration
 	fired            []time.Duration // how far deadlines had fired at each arrival
 	horizon          time.Duration   // the latest arrival that has been in the window
@@ -139,6 +140,7 @@ type Arrival struct {
 	At time.Time
 	// Cut is the part of its age that did not count, and Held how far deadlines were held back, if that is known.
 	Cut, Held time.Duration
+	Fold
 }
 
 // Add takes the key's next arrival, and keeps what the event aliases.
@@ -157,6 +159,7 @@ func (h *History) Add(e *event.Event, a Arrival) error {
 		return nil
 	}
 	h.window, h.arrivals, h.fired = append(h.window, *e), append(h.arrivals, now), append(h.fired, now-max(a.Held, timeoutLag))
+	h.folds = append(h.folds, a.Fold)
 	if last := len(h.window) - 1; e.Source != "" {
 		h.window[last].Emitted = max(now-e.Age+a.Cut, 1)
 	} else if e.Type == GaveUpType {
@@ -208,13 +211,18 @@ func (h *History) isOpen() bool {
 }
 
 func (h *History) foldFirst(count int) error {
+	h.dropUnstored()
 	h.lookAhead()
+	count = min(count, len(h.window))
 	h.gaveUp.forget(h.arrivals[0] - h.Timeouts.Pending)
 	for _, j := range h.judges {
 		j.unweighed = 0
 	}
 	for i := range count {
 		now := h.arrivals[i]
+		if h.window[i].Source != "" {
+			h.exposure.count(h.folds[i], now)
+		}
 		h.expire(min(h.fired[i], h.exposure.through-timeoutLag), h.heard[i])
 		if isHindsight(&h.window[i]) {
 			h.hindsight.add(h.window[i:], h.arrivals[i:])
@@ -224,6 +232,7 @@ func (h *History) foldFirst(count int) error {
 			if err := h.renew(now); err != nil {
 				return err
 			}
+			h.exposure.count(h.folds[i], now)
 		}
 		if err := h.take(&h.window[i], now); err != nil {
 			return err
@@ -233,6 +242,7 @@ func (h *History) foldFirst(count int) error {
 		}
 	}
 	h.window, h.arrivals, h.fired = slices.Delete(h.window, 0, count), slices.Delete(h.arrivals, 0, count), slices.Delete(h.fired, 0, count)
+	h.folds = slices.Delete(h.folds, 0, count)
 	return nil
 }
 

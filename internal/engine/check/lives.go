@@ -10,7 +10,7 @@ import (
 )
 
 // A cluster keeps an idle key's monitor for its retention, then remembers for RetainIdle that it has expired, and then takes the key for new.
-// A history begins a new life only after both, and only if the cluster did not say that it still remembered. See journal/bugs/archive-leaves-a-reused-key-out.md.
+// A history begins a new life only after both, and only if no number or verdict says that the cluster still had it. See journal/bugs/archive-leaves-a-reused-key-out.md.
 
 // ExpiredType is that of an event which stands for the cluster's verdict expired.
 const ExpiredType = "\x00expired"
@@ -95,7 +95,7 @@ func (h *History) isForgotten(i int) bool {
 	if !l.ended {
 		kept.Retain = kept.RetainIdle
 	}
-	if !known || now-l.busyUntil <= kept.Retain+kept.RetainIdle || h.exposure.hasGap(h.exposure.last, now) {
+	if !known || now-l.busyUntil <= kept.Retain+kept.RetainIdle || h.exposure.hasGap(h.exposure.last, now) || h.isKept(i) {
 		return false
 	}
 	for ; i < len(h.window) && h.arrivals[i] <= now+min(h.Timeouts.Pending, kept.RetainIdle); i++ {

@@ -26,6 +26,9 @@ func (m *Monitor) nextTimer() (t timer, ofWaiter bool) {
 	return t, false
 }
 
+// NextDeadline is that of Summary, but leaves out the work that is due at once.
+func (m *Monitor) NextDeadline() time.Duration { return m.nextDeadline() }
+
 // nextDeadline returns when Expire has work next, or 0.
 func (m *Monitor) nextDeadline() time.Duration {
 	next, _ := m.nextTimer()

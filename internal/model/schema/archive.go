@@ -90,9 +90,13 @@ type TracePage struct {
 	LostFrom int64 `json:"lost_from,omitempty"`
 	LostTo   int64 `json:"lost_to,omitempty"`
 	UnixNano int64 `json:"unix_nano"`
+	// WaitsSince, unless 0, is the arrival of the oldest event that the log may yet get.
+	WaitsSince int64 `json:"waits_since,omitempty"`
+	// Punctual has the latest spans in which the node knew that deadlines waited for no longer than UsualHold.
+	Punctual [][2]int64 `json:"punctual,omitempty"`
 	// Clock is as of UnixNano, unless it is doubtful.
 	Clock ClockReading `json:"clock,omitzero"`
-	// Events has for each its length, its arrival in 8 bytes of Unix nanoseconds, the event as package clientproto encodes it, and its Stamp.
+	// Events has for each its length, its time in 8 bytes of Unix nanoseconds, the event as package clientproto encodes it, and its Stamp.
 	Events []byte `json:"-"`
 }
 

@@ -95,6 +95,22 @@ func (c *Core) noteOwed() {
 	}
 }
 
+// StopHosts has this node store no more events: see host.Host.Stop. It begins a meeting.
+func (c *Core) StopHosts() {
+	for l := range c.visit() {
+		l.host.Stop()
+	}
+}
+
+// Untraced returns how long ago the oldest event arrived that the trace log may yet get. It begins a meeting.
+func (c *Core) Untraced() time.Duration {
+	oldest := c.heldSince()
+	for l := range c.visit() {
+		oldest = min(oldest, l.host.Untraced())
+	}
+	return c.env.Now - oldest
+}
+
 // Busy reports whether any event is still on its way to a commit. It begins a meeting.
 func (c *Core) Busy() bool {
 	c.meet()

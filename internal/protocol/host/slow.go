@@ -229,7 +229,7 @@ func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 	}
 	for i, w := range f.events[:f.folded] {
 		invariant.Check(s.events[i].event().ID == w.event().ID, "a search's events keep their order")
-		s.events[i].result, s.events[i].moreWaiting = w.result, w.moreWaiting
+		s.events[i].result, s.events[i].moreWaiting, s.events[i].number = w.result, w.moreWaiting, w.number
 	}
 	h.commit(s, f.monitor, &f.folding)
 	if s.large() {

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 )
 
 const (
@@ -281,7 +282,7 @@ func (n *Notes) end(q *inquiry) *event.Told {
 // record has an answer put in the trace log. An archive needs the empty ones too, to tell them from those that it has missed.
 func (n *Notes) record(s event.Subject, told *event.Told) {
 	if n.env.Trace != nil {
-		n.env.Trace(&event.Event{Entity: s.Entity, Key: s.Key, ID: s.ID, Type: event.AnswerType, After: told.After, Unsure: told.Unsure})
+		n.env.Trace([]request.Folded{{Event: &event.Event{Entity: s.Entity, Key: s.Key, ID: s.ID, Type: event.AnswerType, After: told.After, Unsure: told.Unsure}}})
 	}
 }
 

@@ -30,10 +30,10 @@ const (
 
 // archivers are those that have yet to read the end of this node's trace log.
 type archivers struct {
-	// ended says that the node checks no more events.
-	ended  atomic.Bool
-	mu     sync.Mutex
-	readAt map[uint64]time.Time
+	// shut says that the node takes no more events, and ended that its trace log has all that it has stored.
+	shut, ended atomic.Bool
+	mu          sync.Mutex
+	readAt      map[uint64]time.Time
 }
 
 // note records a call, and returns how many archivers are left.
@@ -47,7 +47,10 @@ func (a *archivers) note(reader uint64, done bool) int {
 	return len(a.readAt)
 }
 
-// AwaitArchivers follows Close. The node's disk may go with it, and so would the proof that an archive has all its events.
+// EndEvents follows Close. Senders then find their connections cut, as at a node that has gone, since no deadline would wait for a refused event.
+func (s *Server) EndEvents() { s.archivers.shut.Store(true) }
+
+// AwaitArchivers is due once the node stores no more events. Its disk may go with it, and so would the proof that an archive has all its events.
 func (s *Server) AwaitArchivers() {
 	s.archivers.ended.Store(true)
 	for began := time.Now(); s.archivers.note(0, true) > 0 && time.Since(began) < archiverPatience; {
@@ -107,7 +110,7 @@ func (s *Server) postArchiveEvents(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(page) // the caller may have gone
 }
 
-func (s *Server) answerTail(_ context.Context, question []byte) ([]byte, error) {
+func (s *Server) answerTail(ctx context.Context, question []byte) ([]byte, error) {
 	var call schema.TraceCall
 	standing := s.backend.Standing()
 	if err := json.Unmarshal(question, &call); err != nil {
@@ -119,12 +122,21 @@ func (s *Server) answerTail(_ context.Context, question []byte) ([]byte, error) 
 	}
 	ended := s.archivers.ended.Load()
 	s.archivers.note(call.Reader, call.Ended == self.Incarnation)
+	var waitsSince int64
+	if s.options.Untraced != nil && !ended {
+		asked := time.Now()
+		waited, err := s.options.Untraced(ctx)
+		if err != nil {
+			return nil, err
+		}
+		waitsSince = asked.Add(-waited).UnixNano()
+	}
 	var name []byte
 	page, err := s.options.Trace.Tail(call.Cursor, func(entity, key string) bool {
 		name = cluster.AppendKey(name[:0], entity, key)
 		return (call.Entity == "" || entity == call.Entity) && call.Part.Has(standing.View.ShardOf(codec.View(name)))
 	})
-	if ended && !page.More {
+	if page.WaitsSince = waitsSince; ended && !page.More {
 		page.Ended = self.Incarnation
 	}
 	return page.Encode(), err

@@ -20,12 +20,14 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/server/ingest"
+	"rove.example/rove/internal/storage/tracelog"
 )
 
 // fake is a Backend that answers an event by its type: "conflict", "retry",
 // "stall" (not before release), "detach" (likewise, out of its batch), "reassure" (likewise, with a sign of life), and otherwise with an acknowledgement.
 // Of its three nodes, n2 answers as n1 does, and n3 never answers.
 type fake struct {
+	trace *tracelog.Split
 	ingest.Notes
 	standing atomic.Pointer[Standing]
 	work     func() // if set, it is what submitting a batch costs
@@ -126,6 +128,9 @@ func (f *fake) Submit(batch request.Batch) {
 	}
 	for i := range batch.Events {
 		e := &batch.Events[i]
+		if f.trace != nil {
+			f.trace.Append([]request.Folded{{Event: e}})
+		}
 		done := func(result request.Result) {
 			if !f.quiet {
 				f.submitted = append(f.submitted, string(event.AppendJSON(nil, e)))

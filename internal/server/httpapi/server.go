@@ -52,7 +52,9 @@ type Options struct {
 	// Secrets is shown in the metrics.
 	Secrets *access.Secrets
 	Trace   *tracelog.Split
-	Store   *store.Store // only for its metrics
+	// Untraced, if set, says how long ago the oldest event arrived that Trace may yet get.
+	Untraced func(context.Context) (time.Duration, error)
+	Store    *store.Store // only for its metrics
 	// Loader is the one with which the node compiles its rules.
 	Loader *rules.Loader
 	// Usage, if set, says how full the disk is.
@@ -229,6 +231,9 @@ func (s *Server) survive(end func()) {
 }
 
 func (s *Server) route(w http.ResponseWriter, r *http.Request) {
+	if s.archivers.shut.Load() && (r.URL.Path == eventsPath || r.URL.Path == clientproto.Path) {
+		panic(http.ErrAbortHandler)
+	}
 	r, err := decoded(r)
 	if err != nil {
 		w.Header().Set("Accept-Encoding", "gzip")
@@ -275,10 +280,7 @@ func (w headWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 // submit is the one way in for valid events.
 func (s *Server) submit(standing *Standing, b request.Batch) {
 	s.seen.notice(standing, b.Events)
-	if s.options.Trace != nil {
-		s.options.Trace.Append(b.Events, b.Arrived)
-	}
-	if !s.archivers.ended.Load() { // after that, the sender's connection is about to be cut
+	if !s.archivers.shut.Load() { // after that, the sender's connection is about to be cut
 		s.backend.Submit(b)
 	}
 }

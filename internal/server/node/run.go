@@ -22,7 +22,6 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/migrate"
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/core"
@@ -203,7 +202,7 @@ func run(ctx context.Context, cfg Config) error {
 		}
 	})
 	handler := httpapi.New(n, httpapi.Options{
-		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: n.trace, Store: n.store, Usage: n.diskUsage, Disk: n.describeDisk,
+		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: n.trace, Untraced: n.untraced, Store: n.store, Usage: n.diskUsage, Disk: n.describeDisk,
 		Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting, RingBytes: cfg.Memory.Rings(), Loader: &n.loader, Listen: cfg.HTTP,
 	})
@@ -328,7 +327,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, parting uint64) (
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Progress: n.peers.Progress, Asked: n.receiveAsk, Restored: restored, Parting: parting, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
 		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner, Refuses: n.peers.Refuses, ClusterKeys: n.secrets.ClusterKeys,
-		Trace: func(answer *event.Event) { n.trace.Append([]event.Event{*answer}, time.Time{}) },
+		Trace: n.trace.Append,
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())

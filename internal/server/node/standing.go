@@ -113,11 +113,11 @@ func (n *node) publishStanding() {
 	}
 }
 
-// publishClock lets the trace log date events, which it takes before the core does.
+// publishClock lets the trace log say when an event was folded, and how far deadlines had fired.
 func (n *node) publishClock(ready bool) {
 	core := n.core.Peek()
 	clock := &tracelog.Clock{
-		Clock: core.Clock(), View: core.View(), Zero: n.began.Add(core.ProcessTime() - core.Now()), Watermark: core.Watermark(), Recall: core.Recall,
+		View: core.View(), Zero: n.began.Add(core.ProcessTime() - core.Now()), Watermark: core.Watermark(),
 	}
 	if ready && !core.Control().DoubtsTime() {
 		clock.SureUntil = n.began.Add(core.ProcessTime() + 2*limits.Doze)

@@ -78,6 +78,13 @@ func (n *node) stopServing(server *http.Server, handler *httpapi.Server) {
 	n.closing.Store(true)
 	n.await(drainLimit, func() bool { return !n.core.Peek().Busy() })
 	handler.Close()
+	handler.EndEvents()
+	// The wait for an archiver can outlast that of the deadlines for this node, so its last word comes first too.
+	n.await(time.Second, func() bool {
+		n.core.Enter().StopHosts()
+		n.core.Enter().Farewell()
+		return true
+	})
 	handler.AwaitArchivers()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()

@@ -1,4 +1,4 @@
-// Package tracelog keeps the raw events that a node took in, so that a user can
+// Package tracelog keeps the raw events that a node has stored or may have, so that a user can
 // see one key's events later, and an archiver can follow its [Log.Tail].
 //
 // The log is an aid, not a promise: it is never synced, it drops events rather
@@ -22,6 +22,7 @@ import (
 
 	"rove.example/rove/internal/base/alarm"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/sys/blockio"
 )
 
@@ -50,7 +51,7 @@ type Options struct {
 	wrote func(bytes int64)                       // is told the size of the files after each write
 }
 
-// Entry is one event, and when this node took it in.
+// Entry is one event, and when this node logged it.
 type Entry struct {
 	Event event.Event
 	At    time.Time
@@ -121,11 +122,11 @@ func (l *Log) SetRetain(retain time.Duration) {
 	l.files.kept.retain.Store(int64(retain))
 }
 
-// Append copies events into the log, whose ages are as of a time, or else of now. It never waits for the disk.
-func (l *Log) Append(events []event.Event, arrived time.Time) {
+// Append copies events into the log. It never waits for the disk.
+func (l *Log) Append(events []request.Folded) {
 	l.appended.Add(uint64(len(events)))
 	now := time.Now()
-	stamps := newStamper(l.clock.Load(), now, arrived)
+	stamps := newStamper(l.clock.Load(), now)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	first := l.number + 1
@@ -138,7 +139,7 @@ func (l *Log) Append(events []event.Event, arrived time.Time) {
 		if l.filling == nil {
 			l.filling = l.emptyBuffer()
 		}
-		l.filling = appendRecord(l.filling, &events[i], first+uint32(i), now.UnixNano(), stamps.of(&events[i]))
+		l.filling = appendRecord(l.filling, events[i].Event, first+uint32(i), now.UnixNano(), stamps.of(&events[i]))
 		if len(l.filling) >= fullBytes {
 			l.handOver()
 			nudge(l.wake)

@@ -16,6 +16,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -87,7 +88,7 @@ func TestFindReturnsOneKeysEventsAlsoAfterACrash(t *testing.T) {
 				}
 				other := e
 				other.Entity = "truck"
-				l.Append([]event.Event{e, other}, time.Time{})
+				l.Append(stored([]event.Event{e, other}))
 				want[w] = append(want[w], e)
 				if seq%200 == 0 {
 					_, _ = l.Find("parcel", e.Key)
@@ -140,7 +141,7 @@ func TestDamagedItemsArePassedOver(t *testing.T) {
 func TestEventsThatAreAlikeTakeLittleRoom(t *testing.T) {
 	l, e := open(t, t.TempDir(), Options{}), scan("P", 0, 500)
 	for e.Seq = range 2000 {
-		l.Append([]event.Event{e}, time.Time{})
+		l.Append(stored([]event.Event{e}))
 	}
 	if found, bytes := len(find(t, l, "P")), l.Stats().Bytes; found != 2000 || bytes > 2000*50 {
 		t.Errorf("%d events take %d bytes", found, bytes)
@@ -151,7 +152,7 @@ func TestOldestEventsGoWhenItIsFull(t *testing.T) {
 	dir := t.TempDir()
 	l := open(t, dir, Options{MaxBytes: 2 << 20})
 	for seq := range 6000 {
-		l.Append([]event.Event{scan("P", seq, 1000)}, time.Time{})
+		l.Append(stored([]event.Event{scan("P", seq, 1000)}))
 	}
 	got := find(t, l, "P")
 	if len(got) < 1000 || got[len(got)-1].Seq != 5999 || got[0].Seq != uint64(6000-len(got)) {
@@ -173,7 +174,7 @@ func TestOldEventsGo(t *testing.T) {
 		dir := t.TempDir()
 		l := open(t, dir, Options{Retain: time.Minute})
 		for seq := range 2 {
-			l.Append([]event.Event{scan("P", seq, 10)}, time.Time{})
+			l.Append(stored([]event.Event{scan("P", seq, 10)}))
 			time.Sleep(40 * time.Second)
 		}
 		if got := find(t, l, "P"); len(got) != 1 || got[0].Seq != 1 {
@@ -196,7 +197,7 @@ func TestStuckOrFailingDiskDropsAndCounts(t *testing.T) {
 	}
 	const total = 20_000
 	for seq := range total {
-		l.Append([]event.Event{scan("P", seq, 1000)}, time.Time{})
+		l.Append(stored([]event.Event{scan("P", seq, 1000)}))
 	}
 	if dropped := l.Stats().Dropped; dropped < total-maxWaitingBytes/1000 {
 		t.Fatalf("only %d were dropped", dropped)
@@ -237,7 +238,7 @@ func BenchmarkAppend(b *testing.B) {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
 	fill(l, b.N, func(batch []event.Event) {
 		began := time.Now()
-		l.Append(batch, time.Time{})
+		l.Append(stored(batch))
 		spent += time.Since(began)
 	})
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
@@ -248,10 +249,18 @@ func BenchmarkAppend(b *testing.B) {
 
 func BenchmarkFindInAFullLog(b *testing.B) {
 	l := open(b, b.TempDir(), Options{})
-	fill(l, 20_000, func(batch []event.Event) { l.Append(batch, time.Time{}) })
+	fill(l, 20_000, func(batch []event.Event) { l.Append(stored(batch)) })
 	for b.Loop() {
 		if len(find(b, l, "Q7")) == 0 {
 			b.Fatal("found nothing")
 		}
 	}
+}
+
+func stored(events []event.Event) []request.Folded {
+	all := make([]request.Folded, len(events))
+	for i := range events {
+		all[i].Event = &events[i]
+	}
+	return all
 }

@@ -36,11 +36,8 @@ func appendRecord(b []byte, e *event.Event, number uint32, unixNano int64, stamp
 	start := len(b)
 	b = codec.Fixed64(codec.Fixed32(codec.Fixed64(b, uint64(number)<<32), HashKey(e.Key)), uint64(unixNano))
 	b = clientproto.AppendEvent(b, e)
-	if e.Age > 0 || e.Earlier > 0 {
+	if e.Age > 0 {
 		b = clientproto.AddAge(b, start+headerBytes, e.Age)
-	}
-	if e.Earlier > 0 {
-		b = clientproto.AddEarlier(b, start+headerBytes, e.Earlier)
 	}
 	b = stamp.Append(b)
 	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start))

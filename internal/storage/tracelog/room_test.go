@@ -41,7 +41,7 @@ func TestTheLogLeavesTheStoreItsRoom(t *testing.T) {
 			disk.store.Store(store)
 			for range 40 {
 				seq++
-				l.Append([]event.Event{scan("old", seq, 200<<10), scan("old", seq, 200<<10), scan("old", seq, 200<<10), scan("new", seq, 10)}, time.Time{})
+				l.Append(stored([]event.Event{scan("old", seq, 200<<10), scan("old", seq, 200<<10), scan("old", seq, 200<<10), scan("new", seq, 10)}))
 				time.Sleep(flushEvery)
 				synctest.Wait()
 			}
@@ -63,7 +63,7 @@ func TestTheLogLeavesTheStoreItsRoom(t *testing.T) {
 func TestNothingExpiresBeforeTheRetentionIsSet(t *testing.T) {
 	dir := t.TempDir()
 	l := open(t, dir, Options{})
-	l.Append([]event.Event{scan("P1", 1, 10)}, time.Time{})
+	l.Append(stored([]event.Event{scan("P1", 1, 10)}))
 	if err := l.Close(); err != nil {
 		t.Fatal(err)
 	}

@@ -20,7 +20,7 @@ func picking(key string) Sieve {
 // flood appends 3 MB of one key's events, over a minute.
 func flood(l *Log, key string) {
 	for seq := range 60 {
-		l.Append([]event.Event{scan(key, seq, 50_000)}, time.Time{})
+		l.Append(stored([]event.Event{scan(key, seq, 50_000)}))
 		time.Sleep(time.Second)
 	}
 }
@@ -30,9 +30,9 @@ func TestPickedKeysOutlastTheRestUntilTheirRetentionEnds(t *testing.T) {
 		dir, o := t.TempDir(), Options{MaxBytes: 1 << 20, Retain: time.Hour}
 		l, began := open(t, dir, o), time.Now()
 		go l.Sift(t.Context(), picking("bad"))
-		l.Append([]event.Event{scan("bad", 1, 10), scan("good", 1, 10), scan("bad", 2, 10)}, time.Time{})
+		l.Append(stored([]event.Event{scan("bad", 1, 10), scan("good", 1, 10), scan("bad", 2, 10)}))
 		for seq := range 60 {
-			l.Append([]event.Event{scan("other", seq, 50_000)}, time.Time{})
+			l.Append(stored([]event.Event{scan("other", seq, 50_000)}))
 			time.Sleep(time.Second)
 			if got := find(t, l, "bad"); len(got) != 2 || got[0].Seq != 1 {
 				t.Fatalf("after %d others, the picked key has %v", seq, got)

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 )
 
 // Retention says how long events are kept: for Brief if their entity is one of BriefEntities, and else for Usual.
@@ -30,6 +30,7 @@ type Split struct {
 	usual, brief *Log
 	entities     atomic.Pointer[[]string] // whose events go to the brief part
 	watermark    time.Duration            // of the last Clock
+	punctual     punctual
 
 	// The usual part has no events of the entities in absent. A file keeps that list across restarts.
 	absent     []string
@@ -121,22 +122,22 @@ func (s *Split) saveAbsent(absent []string) {
 }
 
 // Append is Log.Append for the events' parts.
-func (s *Split) Append(events []event.Event, arrived time.Time) {
+func (s *Split) Append(events []request.Folded) {
 	entities := *s.entities.Load()
 	if len(entities) == 0 {
-		s.usual.Append(events, arrived)
+		s.usual.Append(events)
 		return
 	}
 	for len(events) > 0 {
 		run := 1
-		for run < len(events) && events[run].Entity == events[0].Entity {
+		for run < len(events) && events[run].Event.Entity == events[0].Event.Entity {
 			run++
 		}
 		part := s.usual
-		if _, isBrief := slices.BinarySearch(entities, events[0].Entity); isBrief {
+		if _, isBrief := slices.BinarySearch(entities, events[0].Event.Entity); isBrief {
 			part = s.brief
 		}
-		part.Append(events[:run], arrived)
+		part.Append(events[:run])
 		events = events[run:]
 	}
 }

@@ -77,10 +77,10 @@ func TestABriefEntityLeavesTheOthersTheirEvents(t *testing.T) {
 		dir := t.TempDir()
 		s := openSplit(t, dir, Options{})
 		keep(s, briefSessions, 70*time.Second)
-		s.Append([]event.Event{scan("P", 1, 10), session("secret", 10), session("secret", 10), scan("P", 2, 10)}, time.Time{})
+		s.Append(stored([]event.Event{scan("P", 1, 10), session("secret", 10), session("secret", 10), scan("P", 2, 10)}))
 		wantFound(t, s, "session", "secret", 2)
 		s = restart(t, s, dir)
-		s.Append([]event.Event{session("secret", 10)}, time.Time{}) // before the retention is known
+		s.Append(stored([]event.Event{session("secret", 10)})) // before the retention is known
 		keep(s, briefSessions, 70*time.Second)
 		wantFound(t, s, "parcel", "P", 2)
 		if onDisk(t, dir, "secret") {
@@ -95,9 +95,9 @@ func TestEventsFromBeforeAnEntityWasBriefGoToo(t *testing.T) {
 		s := openSplit(t, dir, Options{})
 		keep(s, briefSessions, 70*time.Second)
 		keep(s, Retention{Usual: time.Hour, Brief: time.Hour}, time.Second)
-		s.Append([]event.Event{session("secret", 10)}, time.Time{})
+		s.Append(stored([]event.Event{session("secret", 10)}))
 		keep(s, briefSessions, time.Second)
-		s.Append([]event.Event{session("secret", 10)}, time.Time{})
+		s.Append(stored([]event.Event{session("secret", 10)}))
 		wantFound(t, s, "session", "secret", 2)
 		s = restart(t, s, dir)
 		keep(s, briefSessions, 70*time.Second)
@@ -113,7 +113,7 @@ func TestThePartsShareOneSize(t *testing.T) {
 		s := openSplit(t, t.TempDir(), Options{MaxBytes: size})
 		for seq := range 40 {
 			keep(s, briefSessions, time.Second)
-			s.Append([]event.Event{scan("P", seq, 100<<10), session("S", 100<<10)}, time.Time{})
+			s.Append(stored([]event.Event{scan("P", seq, 100<<10), session("S", 100<<10)}))
 		}
 		keep(s, briefSessions, 3*time.Second)
 		if got := s.Stats().Bytes; got > size || got < size/2 {
@@ -132,7 +132,7 @@ func TestABurstInOnePartMakesRoomInTheOtherAtOnce(t *testing.T) {
 			if seq >= 50 {
 				e = session("S", 100<<10)
 			}
-			s.Append([]event.Event{e}, time.Time{})
+			s.Append(stored([]event.Event{e}))
 			if synctest.Wait(); s.Stats().Bytes > size {
 				t.Fatalf("the log has %d bytes, and may have %d", s.Stats().Bytes, size)
 			}
@@ -144,9 +144,9 @@ func TestAnEntityThatBecomesBriefTakesNoOtherEventsWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		s := openSplit(t, dir, Options{})
-		s.Append([]event.Event{scan("P", 1, 10), session("first", 10)}, time.Time{})
+		s.Append(stored([]event.Event{scan("P", 1, 10), session("first", 10)}))
 		keep(s, Retention{Usual: time.Hour, Brief: time.Hour}, 10*time.Minute)
-		s.Append([]event.Event{session("second", 10), scan("P", 2, 10)}, time.Time{})
+		s.Append(stored([]event.Event{session("second", 10), scan("P", 2, 10)}))
 		keep(s, briefSessions, 5*time.Second)
 		if onDisk(t, dir, "first") || !onDisk(t, dir, "second") {
 			t.Error("only the older session should have gone")

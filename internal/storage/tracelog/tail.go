@@ -178,6 +178,7 @@ func (t *tail) readSegment(s segment) error {
 
 // Tail returns the page that follows a cursor in both parts.
 func (s *Split) Tail(cursor schema.TraceCursor, wanted func(entity, key string) bool) (page schema.TracePage, err error) {
+	page.Punctual = s.punctual.since(cursor[0].UnixNano - int64(schema.UsualHold))
 	for i, l := range []*Log{s.usual, s.brief} {
 		if err := l.Tail(&cursor[i], wanted, &page); err != nil {
 			return page, fmt.Errorf("read the trace log: %w", err)

@@ -28,7 +28,7 @@ func TestACrashIsALossOnlyFromTheLastEventOfEachPartInUse(t *testing.T) {
 		defer s.Close()
 		s.SetRetention(Retention{Usual: time.Hour, Brief: time.Minute, BriefEntities: briefEntities})
 		began := time.Now().UnixNano()
-		s.Append([]event.Event{scan("P", 1, 10)}, time.Time{})
+		s.Append(stored([]event.Event{scan("P", 1, 10)}))
 		if page := tail(s); page.LostTo != 0 {
 			t.Errorf("a loss with no crash: %+v", page)
 		}

@@ -209,7 +209,9 @@ func (a *archiver) loop(stop <-chan struct{}) (err error) {
 func (a *archiver) round() error {
 	read := a.Resume.RosterAt
 	for _, n := range a.Resume.Nodes {
-		read = earlier(read, n.Through)
+		if read = earlier(read, n.Through); !n.WaitsSince.IsZero() {
+			read = earlier(read, n.WaitsSince)
+		}
 	}
 	for _, e := range a.halves.release(read.Add(-a.Timeouts.Pending - answerRounds*a.every)) {
 		if err := a.writeEvent(e); err != nil {

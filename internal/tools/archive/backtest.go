@@ -47,6 +47,7 @@ type Backtest struct {
 	only      string // the name of the one key to judge, if set
 	sortLimit int64
 	coverage  []*check.Coverage // by part
+	punctual  [][]wallSpan      // by part
 
 	mu            sync.Mutex
 	lostProcesses []verdict.Verdict
@@ -81,6 +82,7 @@ func (b *Backtest) run(ctx context.Context, a *Archive, newJudge func(context.Co
 	b.archive, b.InForce, b.Timeouts, b.reach = a, a.InForce, a.timeouts, b.Since
 	var jobs []job
 	for i, p := range a.parts {
+		b.punctual = append(b.punctual, punctualIn(p.hours))
 		for _, h := range p.hours {
 			needed := []stream{events, repeats}
 			if h.Marks > 0 || b.isNearEnd(p, h.Through) {
@@ -185,8 +187,8 @@ func (r *jobReader) read(ctx context.Context, j job, number int) error {
 			}
 			taken += min(int64(a.Seq), 1) // a mark is no event
 			r.failure = cmp.Or(r.failure, r.dealer.deal(r.pack(&a, j.part, place)))
-			if a.Source != "" && (mayHoldDoubt(now, a.Age) || mayHoldDoubt(old, a.Age)) {
-				a.Event = event.Event{Type: check.HeldType, Age: max(a.Age-millis(a.stamp.Cut), 0)}
+			if age := a.Age - millis(a.stamp.Cut); a.Source != "" && (mayHoldDoubt(now, age) || mayHoldDoubt(old, age)) {
+				a.Event = event.Event{Type: check.HeldType, Age: age}
 				r.failure = cmp.Or(r.failure, r.dealer.deal(r.pack(&a, j.part, place)))
 			}
 		}
@@ -249,7 +251,8 @@ func (r *jobReader) pack(a *arrival, part int, place uint64) record {
 		a.node = ""
 	}
 	b = codec.Bytes(codec.Uint(codec.Uint(codec.Fixed64(codec.Uint(b, part), a.Digest), a.Age), a.Earlier+doubt), a.node)
-	b = codec.Uint(appendSigned(appendSigned(b, a.at.UnixMilli()-at.UnixMilli()), a.stamp.Cut), a.stamp.Held)
+	b = codec.Uint(appendSigned(appendSigned(b, a.at.UnixMilli()-at.UnixMilli()), a.stamp.Cut), heldAt(r.punctual[part], a))
+	b = codec.Bool(codec.Bool(codec.Uint(b, a.stamp.Number), a.stamp.Marked), a.stamp.Unanswered)
 	a.Entity, a.Key = "", ""
 	r.record = clientproto.AppendEvent(b, &a.Event)
 	binary.LittleEndian.PutUint32(r.record, uint32(len(r.record)))
@@ -298,7 +301,7 @@ func (j *keyJudge) take(packed record) error {
 	r.Fixed64()
 	name, part, digest, age, sooner := r.View(), r.Uint(), r.Fixed64(), time.Duration(r.Uint()), time.Duration(r.Uint())
 	a := arrival{node: r.View(), at: time.UnixMilli(at.UnixMilli() + readSigned(&r))}
-	cut, held := millis(readSigned(&r)), millis(int64(r.Uint()))
+	folded := check.Arrival{At: at, Cut: millis(readSigned(&r)), Held: millis(int64(r.Uint())), Fold: check.Fold{Number: r.Uint(), Marked: r.Bool(), Unanswered: r.Bool()}}
 	if cap(j.ids)-len(j.ids) < 16 {
 		j.ids = make([]event.ID, 0, 1024)
 	}
@@ -323,7 +326,7 @@ func (j *keyJudge) take(packed record) error {
 	if j.visit != nil {
 		j.visit(new(a))
 	}
-	return j.history.Add(&a.Event, check.Arrival{At: at, Cut: cut, Held: held})
+	return j.history.Add(&a.Event, folded)
 }
 
 func (j *keyJudge) endKey() error {

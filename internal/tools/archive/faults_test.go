@@ -60,11 +60,11 @@ func (t *trial) send(count int) {
 func (t *trial) sendNext(i int) {
 	e, from := t.unsent[i][:1], time.Now()
 	for range 1 + t.IntN(8)/7 {
-		t.up().log.Append(e, time.Time{})
+		t.up().log.Append(stored(e))
 	}
 	t.sent = append(t.sent, sent{e[0], from, time.Now()})
 	if t.unsent[i] = t.unsent[i][1:]; e[0].Type == "shipped" {
-		t.up().log.Append(t.unsent[i], time.Time{}) // any answer
+		t.up().log.Append(stored(t.unsent[i])) // any answer
 		t.unsent = slices.Delete(t.unsent, i, i+1)
 	}
 }

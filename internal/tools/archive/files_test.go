@@ -44,9 +44,15 @@ func (r *recording) add(at time.Time, all ...event.Event) {
 	}
 }
 
-func (r *recording) commitAt(at time.Time) {
+func (r *recording) addStamped(at time.Time, stamp schema.Stamp, e event.Event) {
+	must(r.T, r.writeEvent(&arrival{Event: e, node: "n1", at: at, stamp: stamp}))
+}
+
+func (r *recording) commitAt(at time.Time) { r.commitUnder(at, orderRules) }
+
+func (r *recording) commitUnder(at time.Time, rules string) {
 	r.Through, r.Resume.VerdictsAt = at, at
-	must(r.T, r.write(inForce, lineOf(schema.RulesInForce{Sets: map[string]string{"default": orderRules}})))
+	must(r.T, r.write(inForce, lineOf(schema.RulesInForce{Sets: map[string]string{"default": rules}})))
 	must(r.T, r.commit(at))
 }
 

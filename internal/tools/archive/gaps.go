@@ -17,6 +17,9 @@ import (
 // GapEntity is that of the verdict which a gap gets.
 const GapEntity = "rove.archive"
 
+// restored is the cause of a gap across which a key's numbers prove nothing.
+const restored = "the cluster was restored or recovered"
+
 // beginning is how long after an archiver's first start it may still find that the cluster is older.
 const beginning = 10 * time.Second
 
@@ -57,7 +60,9 @@ func (b *Backtest) weighGaps(jobs []job) {
 			case isBeginning:
 				coverage.AddBeginning(p.latest(g.To))
 			case g.Dropped == verdicts:
-				coverage.AddGap(from.Add(-b.verdictLag()), p.latest(g.To))
+				coverage.AddBlindGap(from.Add(-b.verdictLag()), p.latest(g.To))
+			case g.Cause == restored:
+				coverage.AddBlindGap(from, p.latest(g.To))
 			default:
 				coverage.AddGap(from, p.latest(g.To))
 			}

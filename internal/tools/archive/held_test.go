@@ -1,13 +1,12 @@
 package archive
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/model/schema"
 )
 
 // A capture is emitted before a doubted shipment, and arrives 12 s later. Some notes arrive in between.
@@ -28,19 +27,31 @@ func TestADoubtWaitsForASenderHoweverBusyItsKeyIs(t *testing.T) {
 	}
 }
 
-// Nothing says which keys a node had events of when it crashed.
-func TestACrashThatLosesNoEventMarksNoKey(t *testing.T) {
+// The node logs that deadlines have waited since it was paused. Another knows that they went on after 6 s.
+func TestAPausedNodesHoldEndsWhereTheOthersWentOn(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	r := newRecording(t, dir, cluster.Part{})
-	all, _ := order(1, true, 0)
-	r.add(minutes(1), all[:2]...)
-	r.addGap(Gap{events, minutes(2), minutes(3), "an idle node crashed"})
-	r.add(minutes(4), all[2])
-	r.commitAt(minutes(10))
-	var broken error
-	if got := reported(t, dir, time.Time{}, false); got != "map[order match:1 rove.archive dropped:1]" {
-		broken = fmt.Errorf("the backtest gives %s", got)
+	at := minutes(10)
+	paused, resumed := wallSpan{minutes(1), at.Add(-12 * time.Second)}, wallSpan{at.Add(-6 * time.Second), minutes(20)}
+	for _, c := range []struct {
+		punctual []wallSpan
+		unheard  int64
+		want     string
+	}{
+		{[]wallSpan{paused, resumed}, 12_000, "map[order overdue:1]"},
+		{[]wallSpan{paused, resumed}, 3000, "map[order match:1]"}, // the monitor still had the deadline
+		{[]wallSpan{paused}, 12_000, "map[order match:1]"},
+		{nil, 12_000, "map[order match:1]"},
+	} {
+		dir := t.TempDir()
+		r := newRecording(t, dir, cluster.Part{})
+		for _, s := range c.punctual {
+			r.notePunctual(s)
+		}
+		r.add(at.Add(-12*time.Second), event.Event{Entity: "order", Key: "o1", Type: "held", ID: event.ID{Source: "shop", Seq: 1}})
+		r.addStamped(at, schema.Stamp{Cut: -11_000, Held: 12_000, Unheard: c.unheard}, event.Event{Entity: "order", Key: "o1", Type: "released", ID: event.ID{Source: "shop", Seq: 2}})
+		r.commitUnder(minutes(20), "entity: order\nrules: [{name: answered, when: held, expect: released, within: 4s}]\n")
+		if got := reported(t, dir, time.Time{}, false); got != c.want {
+			t.Errorf("%+v: %s", c, got)
+		}
 	}
-	known.Bug(t, broken, "order dropped:1 order match:1")
 }

@@ -1,6 +1,6 @@
 // Package archive keeps a cluster's events, verdicts and changes of the rules in files, and judges them again.
 //
-// The archiver follows each node's trace log. Its invariant is that every event which a node took in before the
+// The archiver follows each node's trace log. Its invariant is that every event which the cluster stored before the
 // archive's "through" is in the files, or arrived within one of the gaps that they list. See journal/keeping-an-archive.md.
 package archive
 
@@ -29,7 +29,7 @@ type stream string
 
 const (
 	events   stream = "events"
-	repeats  stream = "repeats" // earlier arrivals of events that had been written already
+	repeats  stream = "repeats" // earlier arrivals of events that had been written already, and unanswered tries
 	verdicts stream = "verdicts"
 	changes  stream = "rules"
 	inForce  stream = "in-force" // the rules at the hour's start, and after each change
@@ -56,6 +56,7 @@ type hour struct {
 	Gaps     []Gap              `json:"gaps"`
 	Breaks   []logBreak         `json:"breaks,omitempty"`
 	Clock    []stretch          `json:"clock,omitempty"`
+	Punctual []wallSpan         `json:"punctual,omitempty"`
 	Files    map[stream]*extent `json:"files"`
 	Timeouts cluster.Timeouts   `json:"timeouts"`
 	// Retentions has the longest that the hour's rosters have shown.

@@ -37,6 +37,16 @@ func (a *arrival) decode(r *codec.Reader, arena []event.ID) []event.ID {
 	return arena
 }
 
+// dateByFold moves the arrival from its record's time to that of its fold. Across an outage, the two clocks would no longer agree.
+func (a *arrival) dateByFold() {
+	s := &a.stamp
+	if s.Now-s.Folded <= s.Resumed {
+		s.Held, s.Folded = s.Held+s.Folded, 0
+	} else {
+		a.at, s.Now, s.Cut = a.at.Add(-millis(s.Folded)), s.Now-s.Folded, s.Cut+s.Folded
+	}
+}
+
 // emitted is the millisecond from which it counts as an answer: in cluster time, if it has a stamp.
 func (a *arrival) emitted() int64 {
 	return cmp.Or(a.stamp.Now, a.at.UnixMilli()) - a.Age.Milliseconds() + a.stamp.Cut
@@ -46,7 +56,7 @@ func (a *arrival) emitted() int64 {
 func appendLine(b []byte, a *arrival) []byte {
 	b = event.AppendJSON(b, &a.Event)
 	if b = b[:len(b)-1]; len(a.Time) == 0 && !a.Replayed {
-		b = append(verdict.AppendTime(append(b, `,"time":"`...), a.at.Add(-a.Age).UnixMilli()), '"')
+		b = append(verdict.AppendTime(append(b, `,"time":"`...), a.at.Add(min(millis(a.stamp.Cut), 0)-a.Age).UnixMilli()), '"')
 	}
 	b = verdict.AppendTime(append(b, `,"arrived":"`...), a.at.UnixMilli())
 	b = event.AppendString(append(b, `","node":`...), a.node)
@@ -55,22 +65,29 @@ func appendLine(b []byte, a *arrival) []byte {
 			b = strconv.AppendInt(append(append(append(b, `,"`...), countNames[i]...), `":`...), count, 10)
 		}
 	}
+	if a.stamp.Marked && a.stamp.Number != 0 {
+		b = append(b, `,"marked":true`...)
+	}
+	if a.stamp.Unanswered {
+		b = append(b, `,"unanswered":true`...)
+	}
 	return append(b, "}\n"...)
 }
 
-// countNames are the fields that have milliseconds.
-var countNames = [...]string{"age_ms", "earlier_ms", "cut_ms", "cluster_ms", "resumed_ms", "held_ms"}
+// countNames are the fields that have whole numbers.
+var countNames = [...]string{"age_ms", "earlier_ms", "cut_ms", "cluster_ms", "resumed_ms", "held_ms", "unheard_ms", "number"}
 
 func (a *arrival) counts() [len(countNames)]int64 {
-	return [...]int64{a.Age.Milliseconds(), a.Earlier.Milliseconds(), a.stamp.Cut, a.stamp.Now, a.stamp.Resumed, a.stamp.Held}
+	return [...]int64{a.Age.Milliseconds(), a.Earlier.Milliseconds(), a.stamp.Cut, a.stamp.Now, a.stamp.Resumed, a.stamp.Held, a.stamp.Unheard, a.stamp.Number}
 }
 
 // lineParser undoes appendLine.
 type lineParser struct {
-	parser        event.Parser
-	arrived, node string
-	counts        [len(countNames)]int64
-	badCount      string
+	parser             event.Parser
+	arrived, node      string
+	counts             [len(countNames)]int64
+	badCount           string
+	marked, unanswered bool
 }
 
 func newLineParser() *lineParser {
@@ -84,6 +101,10 @@ func newLineParser() *lineParser {
 			}
 		case field == "arrived":
 			p.arrived = text
+		case field == "marked":
+			p.marked = text == "true"
+		case field == "unanswered":
+			p.unanswered = text == "true"
 		case field == "node":
 			p.node = strings.Trim(text, `"`)
 		}
@@ -94,7 +115,7 @@ func newLineParser() *lineParser {
 // parse leaves an arrival that is valid until the next call.
 func (p *lineParser) parse(line []byte, a *arrival) error {
 	p.parser.Reset()
-	p.arrived, p.node, p.badCount = "", "", ""
+	p.arrived, p.node, p.badCount, p.marked, p.unanswered = "", "", "", false, false
 	clear(p.counts[:])
 	if err := p.parser.Parse(line, &a.Event); err != nil {
 		return err
@@ -103,11 +124,13 @@ func (p *lineParser) parse(line []byte, a *arrival) error {
 		return errors.New(`"arrived" must be a time such as 2027-01-08T10:30:00.000Z`)
 	}
 	if p.badCount != "" {
-		return fmt.Errorf("%q must be a whole number of milliseconds", p.badCount)
+		return fmt.Errorf("%q must be a whole number", p.badCount)
 	}
 	c := &p.counts
 	a.node, a.Age, a.Earlier = p.node, millis(c[0]), millis(c[1])
-	a.stamp = schema.Stamp{Cut: c[2], ClockReading: schema.ClockReading{Now: c[3], Resumed: c[4]}, Held: c[5]}
+	a.stamp = schema.Stamp{
+		Cut: c[2], ClockReading: schema.ClockReading{Now: c[3], Resumed: c[4]}, Held: c[5], Unheard: c[6], Number: c[7], Marked: p.marked, Unanswered: p.unanswered,
+	}
 	return nil
 }
 

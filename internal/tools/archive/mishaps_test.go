@@ -22,7 +22,7 @@ import (
 
 func (a *archiving) ship(m *machine, number int) {
 	all, _ := order(number, true, 0)
-	a.locked(func() { m.log.Append(all, time.Time{}) })
+	a.locked(func() { m.log.Append(stored(all)) })
 }
 
 func TestAnArchiveGoesOnAfterARestore(t *testing.T) {

@@ -26,6 +26,8 @@ type node struct {
 	// Born is a time at which it had no events yet, or is zero. Through is how far they are accounted for.
 	Born    time.Time `json:"born,omitzero"`
 	Through time.Time `json:"through,omitzero"`
+	// WaitsSince is the arrival of the oldest event that its log may yet get, or is zero.
+	WaitsSince time.Time `json:"waits_since,omitzero"`
 	// WorkedAt is the time from which it has been seen not to work, or else that of the last roster.
 	WorkedAt time.Time `json:"worked_at"`
 	Working  bool      `json:"working,omitzero"`
@@ -42,7 +44,7 @@ func (a *archiver) takeRoster(r *schema.Roster, at time.Time) error {
 	case r.Family != a.Family:
 		return fmt.Errorf("%s has the archive of another cluster: use another directory", a.dir)
 	case r.Cluster != s.Cluster && r.Cluster != r.Family, r.RulesTag != s.RulesTag && r.RulesTag != 0:
-		a.lose(events, a.Through, at, "the cluster was restored or recovered")
+		a.lose(events, a.Through, at, restored)
 		s.Rules, s.RulesTag, s.Rereads = 0, r.RulesTag, true
 	case r.LastNode < s.LastNode: // from a node that is behind
 		a.warning.Do(func() {
@@ -91,7 +93,7 @@ func (a *archiver) takeMember(member schema.RosterNode, at time.Time) {
 	n.Name, n.Working, n.Displaced = member.Name, member.Working, member.Displaced
 	switch {
 	case n.Ended == member.Incarnation:
-		n.Through, n.failingSince = at, time.Time{}
+		n.Through, n.WaitsSince, n.failingSince = at, time.Time{}, time.Time{}
 		return
 	case n.Ended != 0 && n.Ended == member.Displaced && !n.asked: // its last disk was read to the end
 		n.Cursor, n.Ended, n.Born = schema.TraceCursor{}, 0, n.Through
@@ -99,7 +101,7 @@ func (a *archiver) takeMember(member schema.RosterNode, at time.Time) {
 		if n.Through.Before(n.WorkedAt) {
 			a.lose(events, n.Through, n.WorkedAt, fmt.Sprintf("the node %s could not be read (%s)", n.Name, n.failure))
 		}
-		n.Through = at
+		n.Through, n.WaitsSince = at, time.Time{}
 	}
 	a.ask(member.ID, n)
 }
@@ -161,6 +163,7 @@ func decodePage(answer *schema.TracePage, node string, sent, received time.Time)
 		unixNano := int64(r.Fixed64())
 		e := entry{arrival: arrival{node: node, at: p.time(unixNano)}, encoded: r.Rest()}
 		ids = e.decode(&r, ids)
+		e.dateByFold()
 		switch {
 		case e.Entity == event.NotesEntity:
 			continue
@@ -169,6 +172,9 @@ func decodePage(answer *schema.TracePage, node string, sent, received time.Time)
 			continue
 		}
 		name = nameOf(codec.Fixed64(codec.Bool(append(name[:0], 0), e.Dropped), e.Digest), &e.Event)
+		if e.stamp.Unanswered {
+			name = append(name, 0)
+		}
 		binary.LittleEndian.PutUint64(e.id[:8], xxhash.Sum64(name))
 		name[0] = 1
 		binary.LittleEndian.PutUint32(e.id[8:], uint32(xxhash.Sum64(name)))
@@ -192,6 +198,12 @@ func (a *archiver) takePage(id cluster.NodeID, n *node, p *page) error {
 		a.lose(events, from, p.time(p.LostTo), "the node "+n.Name+" crashed, or its trace log no longer had them")
 	}
 	a.noteClock(p.time(p.UnixNano), p.Clock)
+	for _, span := range p.Punctual {
+		a.notePunctual(wallSpan{p.time(span[0]).Truncate(time.Millisecond), p.time(span[1]).Truncate(time.Millisecond)})
+	}
+	if n.WaitsSince = (time.Time{}); p.WaitsSince != 0 {
+		n.WaitsSince = p.time(p.WaitsSince)
+	}
 	for i := range p.entries {
 		if err := a.takeEntry(&p.entries[i]); err != nil {
 			return err
@@ -213,6 +225,8 @@ func (a *archiver) takeEntry(e *entry) error {
 		return a.writeEvent(a.halves.join(&e.arrival, e.encoded))
 	}
 	switch isNew, isEarlier := a.seen.add(e.id, ticks{tickOf(e.at.UnixMilli()), tickOf(e.emitted())}, a.repeatsWithin(e.Entity)); {
+	case e.stamp.Unanswered && (isNew || isEarlier):
+		return a.writeArrival(repeats, &e.arrival)
 	case isNew && e.HasReferences():
 		return a.writeEvent(a.halves.join(&e.arrival, e.encoded))
 	case isNew:

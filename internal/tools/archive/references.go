@@ -25,6 +25,7 @@ type half struct {
 func (h *half) arrival() *arrival {
 	a := &arrival{node: h.Node, at: h.At}
 	a.decode(new(codec.NewReader(h.Event)), nil)
+	a.dateByFold()
 	return a
 }
 
@@ -38,13 +39,13 @@ func nameOf(b []byte, e *event.Event) []byte {
 	return cluster.AppendKey(codec.Uint(codec.Bytes(b, e.Source), e.Seq), e.Entity, e.Key)
 }
 
-// join takes an event with references or an answer, as it is encoded too, and returns an event that need not wait, or nil.
+// join takes an event with references or an answer, also as it was logged, and returns an event that need not wait, or nil.
 func (h *halves) join(a *arrival, encoded []byte) *arrival {
 	name := nameOf(make([]byte, 0, 128), &a.Event)
 	held, found := h.waiting[string(name)]
 	isAnswer := a.Type == event.AnswerType
 	if !found && h.bytes < maxHeldBytes {
-		h.waiting[string(name)], h.bytes = half{slices.Clone(encoded), a.node, a.at}, h.bytes+len(encoded)
+		h.waiting[string(name)], h.bytes = half{slices.Clone(encoded), a.node, a.at.Add(millis(a.stamp.Folded))}, h.bytes+len(encoded)
 		return nil
 	}
 	if found {
@@ -53,7 +54,7 @@ func (h *halves) join(a *arrival, encoded []byte) *arrival {
 			if h.bytes -= len(held.Event); isAnswer {
 				a, answer = answer, a
 			}
-			if late := a.at.Sub(answer.at); late > 0 { // this is a repeat, and the event had come by then
+			if late := a.at.Sub(answer.at); late > 0 && a.stamp.Number == 0 { // this may be a repeat, and the event had come by then
 				a.backdate(answer, late)
 			}
 			a.Resolve(&answer.Event)
@@ -91,8 +92,9 @@ func (h *halves) release(before time.Time) (unresolved []*arrival) {
 // list returns all, and the time before which no event waits, if that is before a limit.
 func (h *halves) list(limit time.Time) (all []half, through time.Time) {
 	for _, held := range h.waiting {
-		if all = append(all, held); held.At.Before(limit) && held.arrival().Type != event.AnswerType {
-			limit = held.At
+		all = append(all, held)
+		if a := held.arrival(); a.Type != event.AnswerType {
+			limit = earlier(limit, a.at)
 		}
 	}
 	return all, limit

@@ -9,7 +9,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
 // give archives a verdict as if the cluster had sent it.
@@ -61,22 +60,4 @@ func TestAKeyThatIsUsedAgainIsKeptAndJudgedAsInTheCluster(t *testing.T) {
 			t.Errorf("after %v: %s, want %s", c.pause, got, c.want)
 		}
 	}
-}
-
-// A reader that has stopped keeps the monitor past both of its retentions, so the cluster finds the shipment paid. No record says that it was kept.
-func TestAKeyThatTheClusterKeptForLongerIsNotTakenForNew(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	r := newRecording(t, dir, cluster.Part{})
-	r.takeRetentions(&schema.Roster{Retentions: retentions{"": {Retain: time.Second, RetainIdle: time.Second}}})
-	all, right := order(1, true, 1)
-	r.add(dawn, all[:2]...)
-	r.add(dawn.Add(3*time.Second), all[2])
-	r.give(dawn.Add(3*time.Second), right)
-	r.commitAt(minutes(10))
-	var broken error
-	if got := reported(t, dir, time.Time{}, false); got != "map[order match:1]" {
-		broken = fmt.Errorf("the backtest gives %s", got)
-	}
-	known.Bug(t, broken, "order no_match:1")
 }

@@ -17,6 +17,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/storage/tracelog"
@@ -310,4 +311,12 @@ func backtest(t *testing.T, files *Archive, b *Backtest) (map[string]verdict.Ver
 		}
 	}
 	return got, b.Run(t.Context(), files)
+}
+
+func stored(events []event.Event) []request.Folded {
+	all := make([]request.Folded, len(events))
+	for i := range events {
+		all[i].Event = &events[i]
+	}
+	return all
 }

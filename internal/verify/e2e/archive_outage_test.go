@@ -23,7 +23,6 @@ import (
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/archive"
 	"rove.example/rove/internal/tools/local"
-	"rove.example/rove/internal/verify/known"
 )
 
 func (u *user) awaitArchive(dir string) {
@@ -296,11 +295,9 @@ func TestABacktestLeavesOutATryThatTheClusterNeverTook(t *testing.T) {
 	})
 	u.awaitArchive(dir)
 
-	var broken error
 	if output, _ := u.command(t.Context(), "check", dir).Output(); !bytes.Contains(output, []byte("satisfied")) { // the kills leave gaps
-		broken = fmt.Errorf("the backtest gives %s", tallyOf(u.outcomesIn(string(output))))
+		t.Errorf("the backtest gives %s", tallyOf(u.outcomesIn(string(output))))
 	}
-	known.Bug(t, broken, "answered inconclusive")
 }
 
 // Both events come in time, and lie in a socket for longer than a new process's deadlines would wait.
@@ -413,11 +410,9 @@ rules:
 	}
 	u.awaitArchive(dir)
 
-	var broken error
 	output, _ := u.command(t.Context(), "check", dir).Output() // the exit code depends on the verdicts
 	if again := u.outcomesIn(string(output)); !maps.Equal(again, live) {
-		broken = fmt.Errorf("the backtest gives %s", tallyOf(again))
+		t.Errorf("the backtest gives %s", tallyOf(again))
 	}
-	known.Bug(t, broken, "map[answered satisfied match:1 paid violated no_match:1]")
 	return true
 }
