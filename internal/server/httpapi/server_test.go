@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/storage/tracelog"
+	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -259,4 +260,15 @@ func TestAShardWithNoRunningKeeperIsLost(t *testing.T) {
 	h.contains(h.get("/v1/cluster", 200), `"shards_lost":0`)
 	h.change(func(s *Standing) { s.View.Nodes[2].State = cluster.Down })
 	h.contains(h.get("/v1/cluster", 200), `"shards_lost":1`, "rove recover")
+}
+
+// No deadline waits for an event that a node refuses after its last word, so its sender must go elsewhere at once.
+func TestANodeThatOnlyAwaitsArchiversRefusesNoEvent(t *testing.T) {
+	h := startWith(t, Options{}, (*httptest.Server).Start)
+	h.server.Close()
+	h.server.EndEvents()
+	if _, err := h.client.Post(t.Context(), []byte(line("k", "paid"))); err == nil || apiclient.StatusOf(err) != 0 {
+		t.Errorf("a post has ended with %v", err)
+	}
+	h.get(schema.ArchiveNodesPath, 200)
 }

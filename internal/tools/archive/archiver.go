@@ -21,7 +21,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/durable"
 )
@@ -65,8 +67,10 @@ type resume struct {
 	Held       []half     `json:"held,omitempty"`
 	Verdicts   string     `json:"verdicts"`
 	VerdictsAt time.Time  `json:"verdicts_at,omitzero"`
-	Rules      uint64     `json:"rules"`
-	RulesTag   uint64     `json:"rules_tag,omitzero,string"`
+	// VerdictsWhole is a time before which all verdicts have been read. A cursor does not say that, since a shard may be silent.
+	VerdictsWhole time.Time `json:"verdicts_whole,omitzero"`
+	Rules         uint64    `json:"rules"`
+	RulesTag      uint64    `json:"rules_tag,omitzero,string"`
 	// RulesAt is the time of the last change. After a restore, versions come again, so it Rereads them all up to a later one.
 	RulesAt time.Time `json:"rules_at,omitzero"`
 	Rereads bool      `json:"rereads,omitzero"`
@@ -93,11 +97,11 @@ type archiver struct {
 	calls   sync.WaitGroup
 	warning rate.Sometimes
 
-	halves                  halves
-	inForce                 []byte // as a line, once it is known
-	asksRoster, asksChanges bool
-	storedCursor            atomic.Pointer[string]
-	line                    []byte
+	halves                   halves
+	inForce                  []byte // as a line, once it is known
+	asksRoster, asksChanges  bool
+	storedCursor, readCursor atomic.Pointer[string]
+	line                     []byte
 }
 
 // Run archives until ctx ends, or the cluster refuses for good. It may be killed at any time, and waits for a disk that is full.
@@ -175,9 +179,13 @@ func (c *Config) runOnce(stop context.Context, m meters) error {
 		a.halves.join(h.arrival(), h.Event)
 	}
 	c.Log.Info("archiving", "dir", c.Dir, "part", c.Part.String(), "resuming", a.Resume.Cluster != 0)
-	query := apiclient.Query{After: a.Resume.Verdicts, Part: c.Part}
+	query := apiclient.Query{After: a.Resume.Verdicts, Part: c.Part, Outcomes: verdict.AllOutcomes, Filter: request.Filter{Shadow: true}}
 	a.storedCursor.Store(&query.After)
+	if a.Resume.VerdictsWhole.IsZero() { // release 13add524 kept none
+		a.Resume.VerdictsWhole = a.Resume.VerdictsAt
+	}
 	a.calls.Go(func() { a.followVerdicts(query) })
+	a.calls.Go(func() { a.proveVerdicts(query) })
 	return a.loop(stop.Done())
 }
 

@@ -207,3 +207,32 @@ func TestABacktestWaitsForASenderThatIsCatchingUp(t *testing.T) {
 		}
 	}
 }
+
+// The stream goes on giving cursors while the shard is silent whose verdict then expires.
+func TestAGapOfVerdictsBeginsBeforeThoseThatItLacks(t *testing.T) {
+	t.Parallel()
+	a := newWorld(t).archive(10 * time.Millisecond)
+	a.add()
+	a.start()
+	awaitHour := func(what string, holds func(*hour) bool) (h *hour) {
+		a.await(what, func() bool {
+			h, _ = lastHour(a.Dir, a.Part)
+			return h != nil && holds(h)
+		})
+		return h
+	}
+	whole := awaitHour("a listing has ended", func(h *hour) bool { return !h.Resume.VerdictsWhole.IsZero() }).Resume.VerdictsWhole
+	var given time.Time
+	a.locked(func() {
+		_, v := order(1, false, 0)
+		a.verdicts, a.silent, given = append(a.verdicts, v), true, time.Now()
+	})
+	awaitHour("a later cursor has come", func(h *hour) bool { return h.Resume.VerdictsAt.After(given) })
+	a.stop()
+	a.locked(func() { a.silent, a.expired = false, 1 })
+	a.start()
+	gap := awaitHour("the loss is noted", func(h *hour) bool { return len(h.Gaps) > 0 }).Gaps[0]
+	if gap.Dropped != verdicts || gap.From.After(given) || gap.From.Before(whole) {
+		t.Errorf("a verdict of %v is lost, and the gap is %v", given, gap)
+	}
+}

@@ -48,6 +48,9 @@ type world struct {
 	verdicts []verdict.Verdict
 	puts     []schema.LoggedChange
 	rulesTag uint64
+	// While a shard is silent, streams give only cursors, and listings fail. Verdicts before expired are gone.
+	silent  bool
+	expired int
 }
 
 type machine struct {
@@ -127,12 +130,25 @@ func (w *world) serveVerdicts(out http.ResponseWriter, r *http.Request) {
 	next, _ := strconv.Atoi(r.FormValue("after"))
 	for r.Context().Err() == nil {
 		w.mu.Lock()
-		fresh := w.verdicts[next:]
+		fresh, silent, expired := w.verdicts[next:], w.silent, w.expired
 		w.mu.Unlock()
+		switch {
+		case silent && r.FormValue("follow") == "":
+			http.Error(out, `{"code":"unavailable","error":"a shard is silent"}`, http.StatusServiceUnavailable)
+			return
+		case silent:
+			fresh = nil
+		case next < expired:
+			http.Error(out, fmt.Sprintf(`{"code":"cursor_gone","error":"verdicts have expired","cursor":"%d"}`, expired), http.StatusGone)
+			return
+		}
 		for i := range fresh {
 			_, _ = out.Write(append(verdict.AppendJSON(nil, &fresh[i]), '\n'))
 		}
-		next += len(fresh)
+		if next += len(fresh); r.FormValue("follow") == "" {
+			fmt.Fprintf(out, "{\"cursor\":\"%d\",\"complete\":true}\n", next)
+			return
+		}
 		fmt.Fprintf(out, "{\"cursor\":\"%d\"}\n", next)
 		out.(http.Flusher).Flush()
 		time.Sleep(5 * time.Millisecond)

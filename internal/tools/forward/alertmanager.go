@@ -27,8 +27,10 @@ type alertmanager struct {
 	alertFor time.Duration
 	page     string
 	firing   firingAlerts
-	// reminding keeps a reminder from overtaking the end of its alert.
+	// reminding keeps a reminder from overtaking the end of its alert, and guards what follows.
 	reminding sync.Mutex
+	ended     map[[16]byte]ending // of the forgotten alerts
+	searches  int64
 }
 
 // NewAlertmanager raises one alert for each verdict, firing for alertFor. Its
@@ -39,7 +41,7 @@ func NewAlertmanager(address, authorization, page string, alertFor time.Duration
 		return nil, errors.New("an alert must fire for longer than 0s")
 	}
 	e, err := newEndpoint(strings.TrimSuffix(strings.TrimSuffix(address, "/"), alertsPath)+alertsPath, authorization)
-	return &alertmanager{endpoint: e, alertFor: alertFor, page: strings.TrimSuffix(page, "/")}, err
+	return &alertmanager{endpoint: e, alertFor: alertFor, page: strings.TrimSuffix(page, "/"), ended: map[[16]byte]ending{}}, err
 }
 
 func (*alertmanager) BatchSize() int { return alertBatch }
@@ -95,14 +97,16 @@ func (a *alertmanager) Deliver(ctx context.Context, verdicts []verdict.Verdict) 
 func (a *alertmanager) deliver(ctx context.Context, verdicts []verdict.Verdict, hadEnded bool) error {
 	now := time.Now()
 	end := now.Add(a.alertFor)
-	var alerts []alert
+	var alerts, ends []alert
 	for i := range verdicts {
 		if v := &verdicts[i]; !v.Resolved() {
 			alerts = append(alerts, a.alertOf(v, now, end))
+		} else if a.firing.resumed { // its alert may have been under way at the last stop
+			ends = append(ends, a.endOf(v))
 		}
 	}
-	if len(alerts) == 0 {
-		return nil
+	if err := a.sendOnce(ctx, ends); err != nil || len(alerts) == 0 {
+		return err
 	}
 	if hadEnded {
 		a.reminding.Lock()
@@ -113,19 +117,26 @@ func (a *alertmanager) deliver(ctx context.Context, verdicts []verdict.Verdict, 
 
 // raise sends alerts, and keeps them for reminders.
 func (a *alertmanager) raise(ctx context.Context, alerts ...alert) error {
+	texts, err := encode(alerts)
+	if err == nil {
+		err = a.send(ctx, texts)
+	}
+	if err != nil {
+		return err
+	}
+	return a.firing.add(texts)
+}
+
+func encode(alerts []alert) ([]raised, error) {
 	texts := make([]raised, len(alerts))
 	for i := range alerts {
 		text, err := json.Marshal(&alerts[i])
 		if err != nil {
-			return err
+			return nil, err
 		}
-		given, _ := time.Parse(time.RFC3339, alerts[i].Annotations[timeAnnotation]) // a notice has none
-		texts[i] = raised{RawMessage: text, endsAt: alerts[i].EndsAt, id: alerts[i].Labels[idLabel], given: given, mark: alerts[i].Labels["rule"] == verdict.Monitor}
+		texts[i] = alerts[i].raisedAs(text)
 	}
-	if err := a.send(ctx, texts); err != nil {
-		return err
-	}
-	return a.firing.add(texts)
+	return texts, nil
 }
 
 func (a *alertmanager) KeepIn(path string) error { return a.firing.load(path, a.alertFor) }

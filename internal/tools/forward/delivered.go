@@ -2,7 +2,6 @@ package forward
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -14,7 +13,6 @@ import (
 	"slices"
 	"sync"
 
-	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -61,22 +59,16 @@ func (d digests) find(v *verdict.Verdict) (earlier int64, found, alike bool) {
 }
 
 // withoutRepeats leaves out the verdicts that were delivered, and those that a restore at about lostAt has had judged again.
-// A key is remembered for at least its retention, so only a verdict within that of the first is surely such a one.
+// A key is remembered for at least its shortest retention, so only a verdict within that of the first is surely such a one.
 // A later "*" is news, since it tells of the loss, and the first may have been resolved.
 func (c *Config) withoutRepeats(ctx context.Context, verdicts []verdict.Verdict, known digests, lostAt int64) []verdict.Verdict {
-	retention := sync.OnceValue(func() schema.Cluster {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		cluster, _ := c.Cluster.Cluster(ctx) // with no answer, a repeat is delivered
-		return cluster
-	})
+	looked := sync.OnceValue(func() bool { return c.retentions.look(ctx, c.Cluster) == nil }) // with no answer, a repeat is delivered
 	return slices.DeleteFunc(verdicts, func(v verdict.Verdict) bool {
 		earlier, found, alike := known.find(&v)
 		if !alike || v.Rule == verdict.Monitor || earlier > lostAt+clockSlack.Milliseconds() {
 			return found
 		}
-		cluster := retention()
-		return v.UnixMilli-earlier < cmp.Or(cluster.RetainMSOf[v.Entity], cluster.RetainMSOf[""], cluster.RetainMS)
+		return looked() && v.UnixMilli-earlier < c.retentions.shortestSince(v.Entity, earlier)
 	})
 }
 

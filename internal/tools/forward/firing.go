@@ -16,7 +16,7 @@ import (
 	"rove.example/rove/internal/tools/durable"
 )
 
-// maxFiringBytes bounds the alerts that are kept for reminders: about 60,000. The oldest go first.
+// maxFiringBytes bounds the alerts that are kept for reminders: about 60,000. Of older ones, only spans are.
 const maxFiringBytes = 32 << 20
 
 // raised is an alert as it was sent.
@@ -24,22 +24,38 @@ type raised struct {
 	json.RawMessage
 	endsAt time.Time
 	// id and given are its verdict's, if it has one. An alert that has ended is kept until endsAt too, since Alertmanager may have missed that.
-	id    string
-	given time.Time
-	ended bool
-	mark  bool // its verdict is a "*"
+	id      string
+	given   time.Time
+	ended   bool
+	mark    bool // its verdict is a "*"
+	outcome verdict.Outcome
 }
 
 // raisedOf reads an alert's JSON.
 func raisedOf(text []byte, alertFor time.Duration) (raised, error) {
 	var a alert
 	err := json.Unmarshal(text, &a)
-	r := raised{RawMessage: text, endsAt: a.EndsAt, id: a.Labels[idLabel], ended: a.Annotations[resolvedAnnotation] != ""}
-	r.mark = a.Labels["rule"] == verdict.Monitor
-	if r.given, _ = time.Parse(time.RFC3339, a.Annotations[timeAnnotation]); r.ended {
+	r := a.raisedAs(text)
+	if r.ended {
 		r.endsAt = a.StartsAt.Add(alertFor)
 	}
 	return r, err
+}
+
+func (a *alert) raisedAs(text []byte) raised {
+	r := raised{RawMessage: text, endsAt: a.EndsAt, id: a.Labels[idLabel], ended: a.Annotations[resolvedAnnotation] != "", mark: a.Labels["rule"] == verdict.Monitor}
+	r.given, _ = time.Parse(time.RFC3339, a.Annotations[timeAnnotation]) // a notice has none, nor has an alert of release 5a0151f3
+	for outcome, kind := range alertKinds {
+		if kind.name == a.Labels["alertname"] {
+			r.outcome = verdict.Outcome(outcome)
+		}
+	}
+	return r
+}
+
+// spansLine is the file's first. An earlier release takes it for an alert that has expired.
+type spansLine struct {
+	Forgotten spans `json:"forgotten"`
 }
 
 // firingAlerts are those that Alertmanager should still hold. Their file has one on each line, and outlasts both programs.
@@ -49,6 +65,8 @@ type firingAlerts struct {
 	alerts    []raised // oldest first
 	bytes     int
 	fileBytes int // also counts alerts that have ended
+	forgotten spans
+	resumed   bool // an earlier run has left the file
 }
 
 // load takes up the alerts of an earlier run.
@@ -59,9 +77,11 @@ func (f *firingAlerts) load(path string, alertFor time.Duration) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.path, f.alerts, f.bytes = path, nil, 0
+	f.path, f.alerts, f.bytes, f.forgotten, f.resumed = path, nil, 0, nil, err == nil
 	for line := range bytes.Lines(text) {
-		if r, err := raisedOf(bytes.TrimSpace(line), alertFor); err == nil { // a write that was cut short left the cursor before its verdicts
+		if first := (spansLine{}); len(f.alerts) == 0 && json.Unmarshal(line, &first) == nil && first.Forgotten != nil {
+			f.forgotten = first.Forgotten
+		} else if r, err := raisedOf(bytes.TrimSpace(line), alertFor); err == nil { // a write that was cut short left the cursor before its verdicts
 			f.keep(r)
 		}
 	}
@@ -115,12 +135,23 @@ func (f *firingAlerts) list() []raised {
 	return latest
 }
 
+// forgottenSpans returns those whose alerts may still be firing.
+func (f *firingAlerts) forgottenSpans() spans {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.forgotten = slices.DeleteFunc(f.forgotten, func(s span) bool { return s.EndsAt.Before(time.Now()) })
+	return slices.Clone(f.forgotten)
+}
+
 // keep adds alerts in memory, and forgets the old ones.
 func (f *firingAlerts) keep(alerts ...raised) {
 	for _, r := range alerts {
 		f.alerts, f.bytes = append(f.alerts, r), f.bytes+len(r.RawMessage)
 	}
 	for now := time.Now(); len(f.alerts) > 0 && (f.bytes > maxFiringBytes || f.alerts[0].endsAt.Before(now)); {
+		if !f.alerts[0].endsAt.Before(now) {
+			f.forgotten.add(&f.alerts[0])
+		}
 		f.bytes -= len(f.alerts[0].RawMessage)
 		f.alerts[0], f.alerts = raised{}, f.alerts[1:]
 	}
@@ -128,7 +159,11 @@ func (f *firingAlerts) keep(alerts ...raised) {
 
 // rewrite syncs the directory too, since later alerts go only to the new file.
 func (f *firingAlerts) rewrite() error {
-	text := linesOf(f.alerts)
+	var text []byte
+	if len(f.forgotten) > 0 {
+		text, _ = json.Marshal(spansLine{f.forgotten}) // which has only numbers and times
+	}
+	text = append(text, linesOf(f.alerts)...)
 	if err := durable.Replace(f.path, text); err != nil {
 		return fmt.Errorf("storing the firing alerts: %w", err)
 	}

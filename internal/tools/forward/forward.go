@@ -53,7 +53,9 @@ type forgetful interface {
 	KeepIn(path string) error
 	// Remind delivers again what the receiver should still hold. It runs beside Deliver.
 	Remind(ctx context.Context) error
-	// EndResolved has it hold no longer what the cluster has resolved. It runs beside both.
+	// RemindOfForgotten does so for what its file has had no room for.
+	RemindOfForgotten(ctx context.Context, cluster *apiclient.Client) error
+	// EndResolved has it hold no longer what the cluster has resolved. It runs beside those.
 	EndResolved(ctx context.Context, cluster *apiclient.Client) error
 	// RaiseUnresolved undoes that for the "*" verdicts whose resolutions the cluster has lost.
 	RaiseUnresolved(ctx context.Context, cluster *apiclient.Client) error
@@ -71,6 +73,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 
 	count       counters
+	retentions  *retentions
 	remindEvery time.Duration
 }
 
@@ -96,12 +99,23 @@ func Run(ctx context.Context, c Config) error {
 	defer background.Wait()
 	defer cancel()
 	every := cmp.Or(c.remindEvery, remindInterval)
+	c.retentions = retentionsBeside(c.CursorFile)
+	watchRetentions := func() { _ = c.retentions.look(ctx, c.Cluster) } // the stream tells of a cluster that is not reached
+	watchRetentions()
+	background.Go(func() {
+		for sleep(ctx, remindInterval) {
+			watchRetentions()
+		}
+	})
 	receiver, forgets := c.Receiver.(forgetful)
 	if forgets {
 		if err := receiver.KeepIn(c.CursorFile + ".firing"); err != nil {
 			return err
 		}
 		background.Go(func() { c.repeat(ctx, every, "reminder failed", func() error { return receiver.Remind(ctx) }) })
+		background.Go(func() {
+			c.repeat(ctx, every, "reminder failed", func() error { return receiver.RemindOfForgotten(ctx, c.Cluster) })
+		})
 	}
 	reopened := reopeningsBeside(c.CursorFile)
 	background.Go(func() { // in turn, or an old resolution could end the alert that a reopening has raised

@@ -35,6 +35,10 @@ func violation(i int) *verdict.Verdict {
 // configFor serves count verdicts, with a cursor after each ten. The cursors "older" and then "old" get 410, and any other word 400.
 func configFor(t *testing.T, count int, receiver Receiver) Config {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/cluster" {
+			fmt.Fprint(w, "{}")
+			return
+		}
 		first, err := strconv.Atoi("0" + r.URL.Query().Get("after"))
 		if resume := map[string]string{"older": "old", "old": "10"}[r.URL.Query().Get("after")]; resume != "" {
 			http.Error(w, `{"code":"cursor_gone","error":"verdicts have expired","cursor":"`+resume+`"}`, http.StatusGone)

@@ -30,6 +30,10 @@ func (n *markedNode) resolve(as, note string, at time.Time) {
 }
 
 func (n *markedNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/v1/cluster" {
+		fmt.Fprint(w, "{}")
+		return
+	}
 	text := verdict.AppendJSON(nil, n.mark.Load())
 	if !strings.HasSuffix(r.URL.Path, "/search") {
 		if w.Header().Set("Content-Type", "application/x-ndjson"); r.URL.Query().Get("after") == "" {

@@ -15,8 +15,14 @@ import (
 )
 
 // EndResolved compares the firing alerts with the cluster, so it needs no cursor, and makes up for an outage while the verdicts are kept.
-// An alert ends in the file first, or a restart could raise it again.
 func (a *alertmanager) EndResolved(ctx context.Context, cluster *apiclient.Client) error {
+	return errors.Join(a.endKept(ctx, cluster), a.endForgotten(ctx, cluster))
+}
+
+func resolvedAs(r verdict.Resolution) string { return strings.TrimSuffix(r.As+": "+r.Note, ": ") }
+
+// endKept ends an alert in the file first, or a restart could raise it again.
+func (a *alertmanager) endKept(ctx context.Context, cluster *apiclient.Client) error {
 	firing := slices.DeleteFunc(a.firing.list(), func(r raised) bool { return r.ended })
 	resolved, searchErr := verdictsOf(ctx, cluster, firing, request.Filter{Outcomes: verdict.AllOutcomes, Resolved: true})
 	a.reminding.Lock()
@@ -27,8 +33,7 @@ func (a *alertmanager) EndResolved(ctx context.Context, cluster *apiclient.Clien
 		if r.ended || resolved[r.id].Resolution == "" || json.Unmarshal(r.RawMessage, &was) != nil || was.Annotations == nil {
 			return r, false
 		}
-		resolution := resolved[r.id].Resolution.Unpack()
-		if was.Annotations[resolvedAnnotation] = strings.TrimSuffix(resolution.As+": "+resolution.Note, ": "); now.Before(was.EndsAt) {
+		if was.Annotations[resolvedAnnotation] = resolvedAs(resolved[r.id].Resolution.Unpack()); now.Before(was.EndsAt) {
 			was.EndsAt = now
 		}
 		r.RawMessage, _ = json.Marshal(&was) // it has been read from JSON

@@ -6,9 +6,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 )
@@ -67,5 +69,62 @@ func TestAVerdictThatIsSetAsideReplacesNoOther(t *testing.T) {
 	must(t, c.tryRefused(t.Context()))
 	if slices.Sort(receiver.got); !slices.Equal(receiver.got, []string{"P1 inconclusive", "P1 violated"}) {
 		t.Errorf("it delivered %q", receiver.got)
+	}
+}
+
+// The key's two lives are three hours apart, under a retention of one, and a 410 falls between them.
+func TestAReusedKeysVerdictIsNoRepeatThoughTheRetentionIsRaised(t *testing.T) {
+	t.Parallel()
+	forwardBoth := func(later time.Duration) error {
+		var retention atomic.Int64
+		retention.Store(time.Hour.Milliseconds())
+		first, second := violation(0), violation(0)
+		first.UnixMilli, second.UnixMilli = time.Now().Add(-3*time.Hour).UnixMilli(), time.Now().UnixMilli()
+		streams := map[string]string{
+			"":  fmt.Sprintf("%s\n{\"cursor\":\"1\"}\n", verdict.AppendJSON(nil, first)),
+			"2": fmt.Sprintf("%s\n{\"cursor\":\"3\"}\n", verdict.AppendJSON(nil, second)),
+		}
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch after := r.URL.Query().Get("after"); {
+			case r.URL.Path == "/v1/cluster":
+				fmt.Fprintf(w, `{"retain_ms":%d}`, retention.Load())
+			case after == "1":
+				retention.Store(later.Milliseconds())
+				http.Error(w, `{"code":"cursor_gone","error":"verdicts have expired","cursor":"2"}`, http.StatusGone)
+			default:
+				w.Header().Set("Content-Type", "application/x-ndjson")
+				fmt.Fprint(w, streams[after])
+				w.(http.Flusher).Flush()
+				<-r.Context().Done()
+			}
+		}))
+		defer node.Close()
+		receiver := &tape{}
+		c := configFor(t, 0, receiver)
+		var err error
+		c.Cluster, err = apiclient.New(apiclient.Config{URLs: []string{node.URL}})
+		must(t, err)
+		for _, cursor := range []int{1, 3} {
+			runUntil(t, c, "the cursor is stored", func() bool { return storedCursor(c) == cursor })
+		}
+		if len(receiver.got) != 2 {
+			return fmt.Errorf("it has delivered %d of the two", len(receiver.got))
+		}
+		return nil
+	}
+	must(t, forwardBoth(time.Hour))
+	must(t, forwardBoth(24*time.Hour))
+}
+
+func TestARetentionMayHaveBeenAnythingBetweenTwoPutsThatNobodyWatched(t *testing.T) {
+	t.Parallel()
+	const day = 24 * 3600 * 1000
+	for puts, want := range []int64{day, day, 0} {
+		var r retentions
+		r.note(&schema.Cluster{RetainMS: day, RulesVersion: 1}, day)
+		r.note(&schema.Cluster{RetainMS: day, RulesVersion: 1 + uint64(puts)}, 2*day)
+		if before, after := r.shortestSince("parcel", day), r.shortestSince("parcel", 3*day); before != want || after != day {
+			t.Errorf("with %d puts, the shortest is %d ms, and %d ms afterwards", puts, before, after)
+		}
 	}
 }

@@ -15,7 +15,6 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
-	"rove.example/rove/internal/verify/known"
 )
 
 // watchedAlert is one violation, its node, and an Alertmanager that notes whether the violation's alert fires.
@@ -87,17 +86,17 @@ func (w *watchedAlert) resolve(a *alertmanager) error {
 	return nil
 }
 
-// endsOnlyWithout requires that an alert which raise has sent ends with no trouble, and expects that it fires on after it.
-func endsOnlyWithout(t *testing.T, raise func(w *watchedAlert, trouble bool) *alertmanager) {
+// endsAlsoWith requires that an alert which raise has sent ends, with some trouble and without.
+func endsAlsoWith(t *testing.T, raise func(w *watchedAlert, trouble bool) *alertmanager) {
 	t.Helper()
 	calm, troubled := watchAlert(t), watchAlert(t)
 	must(t, calm.resolve(raise(calm, false)))
-	known.Bug(t, troubled.resolve(raise(troubled, true)), "still fires")
+	must(t, troubled.resolve(raise(troubled, true)))
 }
 
 func TestAnAlertThatWasUnderWayAtAStopEndsWithItsResolution(t *testing.T) {
 	t.Parallel()
-	endsOnlyWithout(t, func(w *watchedAlert, stops bool) *alertmanager {
+	endsAlsoWith(t, func(w *watchedAlert, stops bool) *alertmanager {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		if stops {
@@ -110,60 +109,44 @@ func TestAnAlertThatWasUnderWayAtAStopEndsWithItsResolution(t *testing.T) {
 	})
 }
 
-// A few large alerts stand in for 60,000 ordinary ones.
+// flood has a few large alerts stand in for 60,000 ordinary ones.
+func flood(a *alertmanager) {
+	text := fmt.Appendf(nil, "%q", strings.Repeat("x", 1<<20))
+	for i := range maxFiringBytes >> 20 {
+		a.firing.keep(raised{RawMessage: text, endsAt: time.Now().Add(time.Hour), id: fmt.Sprint(i)})
+	}
+}
+
 func TestAnAlertEndsWithItsResolutionAfterAFloodOfOthers(t *testing.T) {
 	t.Parallel()
-	endsOnlyWithout(t, func(w *watchedAlert, floods bool) *alertmanager {
+	endsAlsoWith(t, func(w *watchedAlert, floods bool) *alertmanager {
 		a := w.start()
-		must(t, w.deliver(t.Context(), a))
-		text := fmt.Appendf(nil, "%q", strings.Repeat("x", 1<<20))
-		for i := 0; floods && i < maxFiringBytes>>20; i++ {
-			a.firing.keep(raised{RawMessage: text, endsAt: time.Now().Add(time.Hour), id: fmt.Sprint(i)})
+		if must(t, w.deliver(t.Context(), a)); floods {
+			flood(a)
 		}
 		return a
 	})
 }
 
-// The key's two lives are three hours apart, under a retention of one, and a 410 falls between them.
-func TestAReusedKeysVerdictIsNoRepeatThoughTheRetentionIsRaised(t *testing.T) {
+func TestAForgottenAlertIsSentAgainAndEndedAfterARestart(t *testing.T) {
 	t.Parallel()
-	forwardBoth := func(later time.Duration) error {
-		var retention atomic.Int64
-		retention.Store(time.Hour.Milliseconds())
-		first, second := violation(0), violation(0)
-		first.UnixMilli, second.UnixMilli = time.Now().Add(-3*time.Hour).UnixMilli(), time.Now().UnixMilli()
-		streams := map[string]string{
-			"":  fmt.Sprintf("%s\n{\"cursor\":\"1\"}\n", verdict.AppendJSON(nil, first)),
-			"2": fmt.Sprintf("%s\n{\"cursor\":\"3\"}\n", verdict.AppendJSON(nil, second)),
-		}
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			switch after := r.URL.Query().Get("after"); {
-			case r.URL.Path == "/v1/cluster":
-				fmt.Fprintf(w, `{"retain_ms":%d}`, retention.Load())
-			case after == "1":
-				retention.Store(later.Milliseconds())
-				http.Error(w, `{"code":"cursor_gone","error":"verdicts have expired","cursor":"2"}`, http.StatusGone)
-			default:
-				w.Header().Set("Content-Type", "application/x-ndjson")
-				fmt.Fprint(w, streams[after])
-				w.(http.Flusher).Flush()
-				<-r.Context().Done()
-			}
-		}))
-		defer node.Close()
-		receiver := &tape{}
-		c := configFor(t, 0, receiver)
-		var err error
-		c.Cluster, err = apiclient.New(apiclient.Config{URLs: []string{node.URL}})
-		must(t, err)
-		for _, cursor := range []int{1, 3} {
-			runUntil(t, c, "the cursor is stored", func() bool { return storedCursor(c) == cursor })
-		}
-		if len(receiver.got) != 2 {
-			return fmt.Errorf("it has delivered %d of the two", len(receiver.got))
-		}
-		return nil
+	w := watchAlert(t)
+	a := w.start()
+	must(t, w.deliver(t.Context(), a))
+	flood(a)
+	a.firing.alerts = nil
+	must(t, a.firing.rewrite())
+	a = w.start()
+	w.fires.Store(false) // Alertmanager has restarted too
+	if must(t, a.RemindOfForgotten(t.Context(), w.cluster)); !w.fires.Load() {
+		t.Fatal("it is not sent again")
 	}
-	must(t, forwardBoth(time.Hour))
-	known.Bug(t, forwardBoth(24*time.Hour), "delivered 1 of")
+	w.node.resolve("fixed", "", time.Now())
+	if must(t, a.EndResolved(t.Context(), w.cluster)); w.fires.Load() {
+		t.Fatal("it does not end")
+	}
+	w.fires.Store(true)
+	if must(t, a.EndResolved(t.Context(), w.cluster)); !w.fires.Load() {
+		t.Error("its end is sent twice")
+	}
 }
