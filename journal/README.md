@@ -298,6 +298,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 |---|---|---|
 | [checking-a-file](checking-a-file.md) | How `rove check` bounds its memory. | current |
 | [keeping-an-archive](keeping-an-archive.md) | How an archiver gathers all events, and knows what it has missed. | current |
+| [archiving-what-was-stored](archiving-what-was-stored.md) | Why the trace log has commits and numbers, and not tries. | current |
 | [judging-an-archive](judging-an-archive.md) | How a backtest bounds its memory, and what it makes of a gap. | current |
 | [replaying-logs](replaying-logs.md) | Turning existing logs into events. | its guesses superseded by [guessing-in-logs](guessing-in-logs.md) |
 | [guessing-in-logs](guessing-in-logs.md) | Where a log reader may not guess. | hours superseded by [times-with-a-precision](times-with-a-precision.md) |

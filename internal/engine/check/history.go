@@ -221,7 +221,7 @@ func (h *History) foldFirst(count int) error {
 	for i := range count {
 		now := h.arrivals[i]
 		if h.window[i].Source != "" {
-			h.exposure.count(h.folds[i], now)
+			h.count(i)
 		}
 		h.expire(min(h.fired[i], h.exposure.through-timeoutLag), h.heard[i])
 		if isHindsight(&h.window[i]) {

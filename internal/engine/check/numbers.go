@@ -75,8 +75,23 @@ func (h *History) isKept(i int) bool {
 	return false
 }
 
-// count is due as an event comes, before the deadlines up to it fire.
+// count is due as one of the window's events comes, before the deadlines up to it fire. The next number may show that it is only a repeat.
+func (h *History) count(i int) {
+	ahead := h.folds[i:min(i+countAhead, len(h.folds))]
+	x, next := &h.exposure, slices.IndexFunc(ahead, func(f Fold) bool { return f.Number != 0 })
+	if next > 0 && x.number != 0 && ahead[next].follows(x.number) && h.arrivals[i+next]-x.numberedAt < x.leastMemory {
+		i += next
+	}
+	x.count(h.folds[i], h.arrivals[i])
+}
+
+// countAhead bounds that search.
+const countAhead = 16
+
 func (x *exposure) count(f Fold, now time.Duration) {
+	if x.number != 0 && (now < x.numberedAt || now == x.numberedAt && f.Number == x.number) { // it has been counted ahead
+		return
+	}
 	switch follows := f.follows(x.number); {
 	case follows && x.number == 0 && x.whole.To == 0:
 		x.whole.From = 0

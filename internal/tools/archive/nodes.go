@@ -218,7 +218,7 @@ func (a *archiver) takePage(id cluster.NodeID, n *node, p *page) error {
 	return nil
 }
 
-// takeEntry keeps an event once. The logs are read in any order, so a repeat may have been taken for the first arrival, which a backtest needs.
+// takeEntry keeps an event once. The logs are read in any order, so a repeat may have been taken for the first arrival, whose time and number a backtest needs.
 // It also needs a later try with an earlier stamp, since an answer counts from the earliest.
 func (a *archiver) takeEntry(e *entry) error {
 	if e.Type == event.AnswerType {
@@ -231,7 +231,7 @@ func (a *archiver) takeEntry(e *entry) error {
 		return a.writeEvent(a.halves.join(&e.arrival, e.encoded))
 	case isNew:
 		return a.writeEvent(&e.arrival)
-	case isEarlier && !e.HasReferences(): // their answer dates the others
+	case (isEarlier || e.stamp.Number != 0) && !e.HasReferences(): // their answer dates the others
 		return a.writeArrival(repeats, &e.arrival)
 	}
 	return nil

@@ -53,6 +53,7 @@ func TestACrashThatLosesNoEventMarksNoKey(t *testing.T) {
 		all, _ := order(1, true, 0)
 		r.addNumbered(minutes(1), 1, all[:2]...)
 		r.addGap(c.gap)
+		r.add(minutes(3), all[1]) // its sender has missed the answer
 		r.addStamped(minutes(4), c.stamp, all[2])
 		r.commitAt(minutes(10))
 		if got := reported(t, dir, time.Time{}, false); got != c.want {
@@ -101,5 +102,23 @@ func TestAnUnansweredTryCountsUnlessTheNumbersShowThatItWasNotStored(t *testing.
 		if got := reported(t, dir, time.Time{}, false); got != c.want {
 			t.Errorf("%+v: %s", c, got)
 		}
+	}
+}
+
+// Another node's log has a repeat from the same moment, and is read first.
+func TestANumberIsKeptThoughARepeatIsReadFirst(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	r := newRecording(t, dir, cluster.Part{})
+	all, _ := order(1, true, 0)
+	r.addNumbered(minutes(1), 1, all[0])
+	for _, number := range []int64{0, 2} {
+		must(t, r.takeEntry(&entry{arrival: arrival{Event: all[1], at: minutes(1), stamp: schema.Stamp{Number: number}}}))
+	}
+	r.addGap(Gap{events, minutes(2), minutes(3), "an idle node crashed"})
+	r.addNumbered(minutes(4), 3, all[2])
+	r.commitAt(minutes(10))
+	if got := reported(t, dir, time.Time{}, false); got != "map[order match:1 rove.archive dropped:1]" {
+		t.Error(got)
 	}
 }
