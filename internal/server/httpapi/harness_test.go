@@ -52,7 +52,7 @@ func startWith(tb testing.TB, o Options, listen func(*httptest.Server)) *harness
 	tb.Cleanup(stopPolling)
 	o.Poller, err = poll.Start(polling)
 	h.must(err)
-	h.fake.trace = o.Trace
+	h.trace = o.Trace
 	h.server = New(h.fake, o)
 	h.http = httptest.NewUnstartedServer(h.server)
 	h.http.Listener = poll.Listener{TCPListener: h.http.Listener.(*net.TCPListener)}
