@@ -18,7 +18,7 @@ Only the last was built. The others were weighed on paper.
 | Also log each event that has waited for a second, sent or not. | It doubles the log in an overload. A page says how long events have waited instead, and `through` stays behind that. |
 | **Log at the acknowledgement.** | One record, as before. The log's copy of the arithmetic, its look at refused tries and the host's second record of a backdated answer all go. |
 
-- A commit that has had no answer for a second, or whose events are given up, is logged as `unanswered`. A node that stops does so for all, and then sends nothing more. A backtest leaves such a try out if the numbers around it are consecutive, or its event is folded as new later.
+- A commit that has had no answer for a second, or whose events are given up, is logged as `unanswered`. A node that stops does so for all, and then sends nothing more. A search for a key's raw events does so for that key, since a verdict can be seen before its host has the answer. A backtest leaves such a try out if the numbers around it are consecutive, or its event is folded as new later.
 - The new fields follow the old stamp, whose reader ignores what is left. So no format is needed, and an archiver of `13add524` reads the new logs.
 - A number proves nothing on a marked monitor, since drop notices are not counted. Nor does it across a restore, a gap in verdicts, or a time in which the key could have been forgotten.
 

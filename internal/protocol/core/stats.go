@@ -102,6 +102,13 @@ func (c *Core) StopHosts() {
 	}
 }
 
+// TraceSent is as in host.Host. It begins a meeting.
+func (c *Core) TraceSent(key string) {
+	for l := range c.visit() {
+		l.host.TraceSent(key)
+	}
+}
+
 // Untraced returns how long ago the oldest event arrived that the trace log may yet get. It begins a meeting.
 func (c *Core) Untraced() time.Duration {
 	oldest := c.heldSince()

@@ -66,12 +66,19 @@ func (h *Host) trace() {
 	}
 }
 
+// TraceSent has the trace log get all that a key's monitor may have of this host, whose answer can come after the verdict.
+func (h *Host) TraceSent(key string) {
+	if s := h.residents.find(key); s != nil && s.operation != nil {
+		for i := range s.events {
+			h.traceUnanswered(&s.events[i])
+		}
+	}
+}
+
 // Stop has the host send nothing more home, so that the trace log has all that it may have stored.
 func (h *Host) Stop() {
 	for _, b := range h.residents.busy {
-		for i := range b.events {
-			h.traceUnanswered(&b.events[i])
-		}
+		h.TraceSent(b.key())
 	}
 	h.stopped = true
 }

@@ -54,7 +54,9 @@ type Options struct {
 	Trace   *tracelog.Split
 	// Untraced, if set, says how long ago the oldest event arrived that Trace may yet get.
 	Untraced func(context.Context) (time.Duration, error)
-	Store    *store.Store // only for its metrics
+	// TraceSent, if set, has Trace get the events of a key whose commits are under way.
+	TraceSent func(ctx context.Context, key string)
+	Store     *store.Store // only for its metrics
 	// Loader is the one with which the node compiles its rules.
 	Loader *rules.Loader
 	// Usage, if set, says how full the disk is.

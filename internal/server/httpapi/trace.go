@@ -90,6 +90,9 @@ func (s *Server) answerTrace(ctx context.Context, question []byte) ([]byte, erro
 	if err := s.traceSearches.take(ctx, traceTimeout); err != nil {
 		return nil, err
 	}
+	if s.options.TraceSent != nil {
+		s.options.TraceSent(ctx, string(question))
+	}
 	entries, err := s.options.Trace.Find(cluster.SplitKey(string(question)))
 	if err != nil {
 		return nil, err

@@ -202,7 +202,7 @@ func run(ctx context.Context, cfg Config) error {
 		}
 	})
 	handler := httpapi.New(n, httpapi.Options{
-		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: n.trace, Untraced: n.untraced, Store: n.store, Usage: n.diskUsage, Disk: n.describeDisk,
+		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: n.trace, Untraced: n.untraced, TraceSent: n.traceSent, Store: n.store, Usage: n.diskUsage, Disk: n.describeDisk,
 		Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting, RingBytes: cfg.Memory.Rings(), Loader: &n.loader, Listen: cfg.HTTP,
 	})

@@ -32,3 +32,15 @@ func TestAStampSaysHowAnEventWasFolded(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowCommitsEventIsFoundOnce(t *testing.T) {
+	t.Parallel()
+	l := open(t, t.TempDir(), Options{})
+	l.clock.Store(&Clock{View: &cluster.View{}, Zero: time.Now().Add(-time.Hour)})
+	for _, unanswered := range []bool{true, false} {
+		l.Append([]request.Folded{{Event: new(scan("P", 1, 10)), Unanswered: unanswered}})
+		if found := find(t, l, "P"); len(found) != 1 {
+			t.Errorf("it is found %d times", len(found))
+		}
+	}
+}

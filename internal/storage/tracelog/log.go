@@ -55,6 +55,8 @@ type Options struct {
 type Entry struct {
 	Event event.Event
 	At    time.Time
+
+	unanswered bool
 }
 
 // Stats counts a Log's work since it was opened.
@@ -258,7 +260,18 @@ func (l *Log) Find(entity, key string) ([]Entry, error) {
 	entries = append(entries, withoutOriginals(kept, entries)...)
 	slices.Reverse(entries)
 	slices.SortStableFunc(entries, byTime)
-	return entries, nil
+	return withoutAnswered(entries), nil
+}
+
+// withoutAnswered leaves out the record of a slow commit, once there is one of its end.
+func withoutAnswered(entries []Entry) []Entry {
+	answered := map[event.ID]bool{}
+	for i := range entries {
+		if e := &entries[i]; !e.unanswered && e.Event.Type != event.AnswerType {
+			answered[e.Event.ID] = true
+		}
+	}
+	return slices.DeleteFunc(entries, func(e Entry) bool { return e.unanswered && answered[e.Event.ID] })
 }
 
 func byTime(a, b Entry) int { return a.At.Compare(b.At) }

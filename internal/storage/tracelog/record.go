@@ -57,6 +57,7 @@ func (r record) entry() (e Entry, ok bool) {
 	reader := codec.NewReader(r[headerBytes:])
 	e.At = r.time()
 	clientproto.ReadEvent(&reader, &e.Event, nil)
+	e.unanswered = schema.ReadStamp(&reader).Unanswered
 	return e, reader.Err() == nil
 }
 
