@@ -60,7 +60,8 @@ In a lasting overflow an idle key's mark comes nearer to the promised minute. Th
 
 **What is left.** Over 150 s the cluster carried 72% of a closed loop's events. A dropped key now costs about 7 µs, and by `perf` no part of that has over 4% of the CPU: the cache misses of asking the filter twice for each commit,
 gathering, the parts' bytes in checkpoints and merges, the entries of reports, and walks. Keys with dearer events should lose less. Many clients should lose more at first, since each sends its own `DropBytes` of notices. Neither was measured.
-In that run some drops went on for 25 s after the load had fallen. We think that is because two of its four clients shared a node, and nodes get equal shares.
+In that run some drops went on for 25 s after the load had fallen to half the capacity. We think that is because two of its four clients shared a node, and nodes get equal shares.
+With one client for each node, a run of 90 s carried 71%, and its last drop came 1 s after the load fell. No run lasted five minutes.
 
 On real nodes that were killed in turn during an overflow, all 1,839 sampled keys with a drop were marked, and none of 1,794 others. One of the two clusters was mixed with `13add524`, and went back to it.
 
