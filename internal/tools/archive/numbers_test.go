@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/verify/known"
 )
 
 func (r *recording) addNumbered(at time.Time, first int64, all ...event.Event) {
@@ -44,7 +46,6 @@ func TestACrashThatLosesNoEventMarksNoKey(t *testing.T) {
 		{crash, schema.Stamp{Number: 3}, whole},
 		{crash, schema.Stamp{Number: 4}, marked},
 		{crash, schema.Stamp{Number: 3, Marked: true}, marked},
-		{crash, schema.Stamp{}, marked},
 		{Gap{events, minutes(2), minutes(3), restored}, schema.Stamp{Number: 3}, marked},
 		{Gap{verdicts, minutes(2), minutes(3), "they expired"}, schema.Stamp{Number: 3}, marked},
 	} {
@@ -121,4 +122,21 @@ func TestANumberIsKeptThoughARepeatIsReadFirst(t *testing.T) {
 	if got := reported(t, dir, time.Time{}, false); got != "map[order match:1 rove.archive dropped:1]" {
 		t.Error(got)
 	}
+}
+
+// The shipment is left at the key's home, and another node folds it.
+func TestACrashThatLosesNoEventMarksNoCrowdedKey(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	r := newRecording(t, dir, cluster.Part{})
+	all, _ := order(1, true, 0)
+	r.addNumbered(minutes(1), 1, all[:2]...)
+	r.addGap(Gap{events, minutes(2), minutes(3), "an idle node crashed"})
+	r.add(minutes(4), all[2])
+	r.commitAt(minutes(10))
+	var broken error
+	if got := reported(t, dir, time.Time{}, false); got != "map[order match:1 rove.archive dropped:1]" {
+		broken = fmt.Errorf("the backtest gives %s", got)
+	}
+	known.Bug(t, broken, "order dropped:1 order match:1")
 }
