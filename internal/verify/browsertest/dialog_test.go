@@ -115,3 +115,27 @@ func TestATickedRowStaysThoughOthersPushItOffThePage(t *testing.T) {
 		t.Errorf("%d of 3 rows are left", ticked)
 	}
 }
+
+// The list's own last answer is from before the resolution, and only that for the held rows is later.
+func TestAResolvedRowDoesNotReturnWithTheEndOfItsTick(t *testing.T) {
+	b, cluster := openViolations(t)
+	evaluate[bool](b, `const plain = fetch;
+		let stale;
+		window.fetch = async (path, options) => {
+			if (!path.includes("/search") || path.includes("until=")) return plain(path, options);
+			if (!stale) {
+				stale = await (await plain(path, options)).json();
+				document.querySelector("#feed-rows input").click();
+			}
+			return document.querySelector("#feed-rows :checked") ? Response.json(stale) : new Promise(() => {});
+		}; true`)
+	b.until(`all("#feed-rows :checked").length == 1`)
+	id := evaluate[string](b, `document.querySelector("#feed-rows :checked").value`)
+	if _, err := cluster.Nodes[0].Client().Resolve(t.Context(), schema.Resolve{IDs: []string{id}, As: "accepted"}); err != nil {
+		t.Fatal(err)
+	}
+	b.until(`all("#feed-rows :checked").length == 0 && !document.querySelector("#feed-state").textContent`)
+	if rows := evaluate[int](b, `document.querySelectorAll("#feed-rows input").length`); rows != 2 {
+		t.Errorf("%d rows are open", rows)
+	}
+}

@@ -115,8 +115,13 @@ class Feed {
     const byId = new Map(now.verdicts.map((v) => [v.id, v]));
     // Verdicts that have become visible since may have pushed the oldest rows past the answer's end.
     const end = now.more ? Date.parse(now.verdicts.at(-1)?.time ?? "") : -Infinity;
-    const renewed = held.verdicts.flatMap((v) => byId.get(v.id) ?? (Date.parse(v.time ?? "") > end ? [] : v));
-    this.drawRows({ ...held, verdicts: renewed });
+    const isCovered = (/** @type {number} */ time) => time > end && time <= newest;
+    const renew = (/** @type {Found} */ page) => ({
+      ...page,
+      verdicts: page.verdicts.flatMap((v) => byId.get(v.id) ?? (isCovered(Date.parse(v.time ?? "")) ? [] : v)),
+    });
+    this.answer &&= renew(this.answer); // it is older, and is drawn once no row is ticked
+    this.drawRows(renew(held));
   }
 
   draw() {
