@@ -172,3 +172,23 @@ func TestTheLastNodesDoNotMissARemovedOne(t *testing.T) {
 		t.Fatalf("%+v", h)
 	}
 }
+
+// Kubernetes signals the pods of a set that is scaled to 0 some tenths of a second apart. The last two may be in one zone.
+func TestNodesThatAreStoppedAMomentApartStopAsOneCluster(t *testing.T) {
+	for seed := range uint64(12) {
+		w := zoned(t, seed, "aabcc")
+		first := w.nodes[:1+seed%4]
+		for _, m := range first {
+			m.Leave()
+		}
+		for range 100 {
+			for _, m := range first {
+				if h := m.Handover(); h.Over && h.Err != nil {
+					t.Fatalf("seed %d: with %d of 5 leaving: %+v", seed, len(first), h)
+				}
+			}
+			w.run(10 * ms)
+		}
+		w.leave(w.nodes...)
+	}
+}

@@ -123,7 +123,8 @@ func (l *leader) retireNodes(next *state.State, now time.Duration) {
 // handedOver reports whether a leaving node has given away all that can be.
 func (l *leader) handedOver(v *cluster.View, n *cluster.Node, need cluster.DiskNeed) bool {
 	p := l.peer(n)
-	if need.Shards > 0 && l.canCopyMore(v, n.ID) && !v.AwaitsAZoneThatStays() || (p.strays.Shards > 0 || p.answered == 0) && l.planner.CanDrain() {
+	othersMayFollow := l.planner.CanDrain() && l.now-p.since < leaveTogether
+	if need.Shards > 0 && (othersMayFollow || l.canCopyMore(v, n.ID) && !v.AwaitsAZoneThatStays()) || (p.strays.Shards > 0 || p.answered == 0) && l.planner.CanDrain() {
 		p.drainedAt = 0
 		return false
 	}

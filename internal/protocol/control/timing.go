@@ -55,6 +55,7 @@ const (
 	leaveAlone      = 1000 * ms         // a leaving node that has nothing to hand over, or nobody to hand it to, waits for a leader
 	leavePatience   = 5 * time.Second   // a leaving node waits for those that could take its seats, and have just gone down
 	leaveLeaderless = 30 * time.Second  // any other does, once it hears no node that stays
+	leaveTogether   = 2 * time.Second   // one whose handover must fail waits to see whether the whole cluster is stopping
 	leaveTimeout    = 20 * time.Second  // a leaving node's vote may stay with it after its last seat
 	restartTimeout  = time.Minute       // a node that wants to restart waits until the cluster can do without it
 	groupLost       = 5 * time.Second   // without a leader, before Why mentions recovery
