@@ -16,6 +16,7 @@ func openViolations(t *testing.T) (*tab, *local.Cluster) {
 	sendOrders(t, cluster, 0, 3, "bank", "paid", false)
 	b := openTab(t, cluster.Nodes[1].URL+"/#open=true")
 	b.until(`all("#feed-rows input").length == 3`)
+	b.shows("#total", "3 in all") // its tables push the list down, and a click would miss
 	return b, cluster
 }
 
