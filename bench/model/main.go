@@ -59,6 +59,7 @@ func main() {
 	flag.Float64Var(&t.Pace.Above, "busy", 3000, "inputs a second from which a node is busy")
 	flag.Float64Var(&t.Deferrable, "deferrable", 1, "the share of events whose senders do not wait for the answer")
 	flag.Float64Var(&t.Steal, "steal", 0, "the share of its time that the usual machine stands still, as on a crowded host")
+	flag.IntVar(&t.Starved, "starved", 0, "holders that stand still for half of each 100 ms, once the warm-up is over")
 	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
 	flag.DurationVar(&t.ZoneLoss.For, "zone-loss", 0, "cut one of three zones off for so long, a second into the load")
 	flag.DurationVar(&t.ZoneLoss.Over, "zone-loss-over", 0, "how long that cut takes to reach all its machines")
@@ -101,7 +102,7 @@ func main() {
 	printCounts(&figures, t.Holders)
 	printCPU(&figures, p)
 	printStorage(t, &figures, f)
-	if t.ZoneLoss.For > 0 || t.Steal > 0 {
+	if t.ZoneLoss.For > 0 || t.Steal > 0 || t.Starved > 0 {
 		printSeconds(figures.Seconds, t.Shards)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"rove.example/rove/bench/internal/measure"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/aged"
@@ -79,6 +81,26 @@ func badLink(link fault.Link) *measure.Fault {
 var stutter = &measure.Fault{Victims: follower, Strike: func(ctx context.Context, s *measure.Stage) error {
 	return fault.Stutter(ctx, s.Victims[0], 50*time.Millisecond, 500*time.Millisecond)
 }}
+
+// starve stops each victim for half of its time, as a crowded host does to a virtual machine.
+var starve = &measure.Fault{Victims: sixthOfTheHolders, Strike: func(ctx context.Context, s *measure.Stage) error {
+	const every = 100 * time.Millisecond
+	var all errgroup.Group
+	for _, n := range s.Victims {
+		all.Go(func() error { return fault.Stutter(ctx, n, every/2, every) })
+		fault.Wait(ctx, every/time.Duration(len(s.Victims)))
+	}
+	return all.Wait()
+}}
+
+func sixthOfTheHolders(_ context.Context, c *local.Cluster) (chosen []*local.Node, _ error) {
+	for i, n := range c.Nodes {
+		if i%6 == 3+i/6%3 && !slices.Contains(n.Args, "--no-shards") {
+			chosen = append(chosen, n)
+		}
+	}
+	return chosen, nil
+}
 
 func kill(victim chooser) *measure.Fault {
 	return &measure.Fault{Victims: victim, Strike: func(_ context.Context, s *measure.Stage) error {

@@ -52,6 +52,7 @@ var groups = []group{
 		{name: "late", rate: light, fault: badLink(fault.Link{Delay: 40 * time.Millisecond})},
 		{name: "lossy", rate: light, fault: badLink(fault.Link{Loss: 0.05})},
 		{name: "stutter", rate: light, fault: stutter},
+		{name: "starved", rate: light, fault: starve},
 	}},
 	{"failover", []scenario{
 		{name: "kill", rate: peak, fault: kill(follower)},
