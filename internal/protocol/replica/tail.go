@@ -148,18 +148,25 @@ func (r *Replica) encoded(position int) []byte {
 // InTail reports whether an entry of the tail has a key with this hash.
 func (r *Replica) InTail(key KeyHash) bool { return r.tail.before(len(r.unapplied()), key) >= 0 }
 
-// Logged reports whether an entry up to an index writes a version of a key. It looks at the tail, and at the last few that are applied.
-func (r *Replica) Logged(key string, version, through uint64) bool {
+// Writes is the versions that some entries write, each with its key's hash.
+type Writes map[uint64]KeyHash
+
+// Has reports whether one of them writes a version of a key.
+func (w Writes) Has(key KeyHash, version uint64) bool {
+	written, ok := w[version]
+	return ok && written == key
+}
+
+// Logged returns the writes of the entries up to an index. It looks at the tail, and at the last few that are applied.
+func (r *Replica) Logged(through uint64) Writes {
 	const appliedLately = 1024
+	writes := Writes{}
 	for _, encoded := range r.Log.Entries(max(r.Log.Base()+appliedLately, r.Applied())-appliedLately, through) {
-		if keyOf(encoded) != key {
-			continue
-		}
-		if e := Decode(encoded); e.Op == Write && e.Version() == version {
-			return true
+		if e := Decode(encoded); e.Op == Write {
+			writes[e.Version()] = HashKey(e.Key)
 		}
 	}
-	return false
+	return writes
 }
 
 // Large reports whether a state of this size, with these flags, is too large to put in the log whole with each change.

@@ -37,7 +37,8 @@ type home struct {
 	ballot       replication.Ballot
 	waitQueues   waitQueues
 	relogged     map[string]relogged
-	relogEnd     uint64 // the last index among those
+	relogEnd     uint64         // the last index among those
+	inherited    replica.Writes // nil until inherits needs it
 
 	applied    uint64        // at the last tick
 	progressAt time.Duration // when the log was last seen to be committed further, or wholly
