@@ -2,6 +2,7 @@ package replication
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -37,6 +38,9 @@ const (
 	awaitedInFlight = 4 * catchUpInFlight
 	// Commits go on without a late peer, so nothing else would keep its queue short.
 	lateInFlight = 32 << 10
+	// But a keeper may always have in flight what it takes in flowTime. The log is kept until it has caught up,
+	// and a spare that is needed meanwhile must be sent all of that first. See journal/starved-holders.md.
+	flowTime = 150 * time.Millisecond
 )
 
 // peers is how promptly the other nodes, and this one's own disk, answer. A node's
@@ -59,6 +63,7 @@ type peers struct {
 type peer struct {
 	id       cluster.NodeID
 	inFlight int
+	flow     int   // the bytes that it has taken in about the last flowTime
 	round    round // of appends
 	sending  bool  // it is in the node's list of that name
 	// sample is the entry whose answer is being timed, and latest the last that was sent.
@@ -193,6 +198,9 @@ func (g *Group) hasRoom(m *progress) bool {
 	case catchingUp:
 		limit = catchUpInFlight
 	}
+	if !m.away && m.role != cluster.Nothing {
+		limit = max(limit, min(m.peer.flow, g.node.Share(maxInFlight)))
+	}
 	return m.peer.inFlight < limit
 }
 
@@ -249,6 +257,9 @@ func (ps *peers) tick(self cluster.NodeID, now time.Duration) {
 		}
 		if p.troubled(now) && p.tickedAt != 0 {
 			p.lateTime += now - p.tickedAt
+		}
+		if p.flow > 0 {
+			p.flow = int(float64(p.flow) * math.Exp(-float64(now-p.tickedAt)/float64(flowTime)))
 		}
 		p.tickedAt = now
 	}
