@@ -64,6 +64,7 @@ type Beat struct {
 	longest, period, leg, step time.Duration
 	ahead                      time.Duration // of the clock that the beat goes by
 	distant, seated            bool
+	bundled                    bool // all its frames wait for their bundles' turns, so a longer stride would save none
 
 	trips      [2]time.Duration // the least in this window, and in the last
 	tripsUntil time.Duration
@@ -121,7 +122,7 @@ func (b *Beat) Tick(now time.Duration, p Place) {
 	b.trips[0] = min(b.trips[0], p.RoundTrip)
 	trip := min(b.trips[0], b.trips[1])
 	b.leg, b.distant = legWork+(trip*2/3).Truncate(grain), trip >= limits.Beat // its verdicts are slow enough
-	b.period = b.periodAt(p)
+	b.period, b.bundled = b.periodAt(p), p.Stride > 0 && !p.Seated
 	if b.step = min(b.leg, b.period/steps); b.leg > b.step+grain || p.Stride > 0 {
 		b.step = 0
 	}
@@ -251,6 +252,8 @@ func (b *Beat) After(began, now, stride time.Duration) Pause {
 		return b.afterStep(now, fed)
 	case b.resting(now) && fed:
 		return Pause{began + b.period/looseStrides, Never}
+	case b.crowded && b.bundled:
+		return Pause{began + leastStride, Never}
 	case b.crowded:
 		return Pause{began + max(stride, leastStride), Never}
 	}

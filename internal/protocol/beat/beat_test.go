@@ -120,3 +120,18 @@ func TestALongStrideIsEarnedByTheInputsBeforeIt(t *testing.T) {
 		t.Errorf("the node rests for %v in a crowd, and for %v after one input", crowd, lone)
 	}
 }
+
+// Its bundles leave by turns anyway, so a long rest would only add to each leg, and so to the commit's time that the stride follows.
+func TestAHostWhoseFramesAreBundledKeepsNoLongStride(t *testing.T) {
+	for seated, want := range map[bool]time.Duration{false: leastStride, true: limits.Tick} {
+		b, now := New(limits.Beat), time.Second
+		for range crowdInputs {
+			b.NoteInput(now)
+		}
+		b.Tick(now, Place{Large: true, Seated: seated, Stride: 6 * ms})
+		b.Hurry(now, Told)
+		if rest := b.After(now, now, limits.Tick).Rest - now; rest != want {
+			t.Errorf("a node rests for %v, where seated is %v", rest, seated)
+		}
+	}
+}

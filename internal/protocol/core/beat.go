@@ -34,15 +34,27 @@ type heldBatch struct {
 
 func isPatient(b *request.Batch) bool {
 	_, backlogged := b.Sink.Sender()
+	return !backlogged && !senderWaits(b)
+}
+
+func senderWaits(b *request.Batch) bool {
 	sink, ok := b.Sink.(request.Patient)
-	return ok && !backlogged && sink.Patient()
+	return !ok || !sink.Patient()
+}
+
+// hasteOf is for a batch that is not patient. In a large cluster some host always has a backlog, so that takes only its own node off the beat.
+func (c *Core) hasteOf(b *request.Batch) beat.Haste {
+	if c.env.View != nil && c.env.IsLarge() && !senderWaits(b) {
+		return beat.Told
+	}
+	return beat.Own
 }
 
 // admit takes a batch in, now or at the next beat.
 func (c *Core) admit(b request.Batch) {
 	now, at := c.env.Now, c.env.Now
 	if c.beat.NoteInput(now); !isPatient(&b) {
-		c.hurry(beat.Own)
+		c.hurry(c.hasteOf(&b))
 		c.env.Stats.EventsAwaited += uint64(len(b.Events))
 	} else if c.env.View != nil {
 		at = c.beat.Admission(now, b.Age+b.Events[0].Age)
