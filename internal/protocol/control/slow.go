@@ -15,8 +15,11 @@ const (
 	slowFactor, slowMargin = 3, 15 * ms
 	// A bad round adds badRound to a node's score, and a good one takes 1 off. So one bad round alone does not make it unwell.
 	badRound, unwellScore, slowScore = 2, 3, 10
+	// A node is starved in a round if it loses slowFactor times the time that the median holder does, and starvedMargin more. Two such rounds make it slow.
+	starvedMargin, starvedRound = slowRound / 5, slowScore / 2
 	// slowShare means that at most one holder in so many is slow at a time, or one in a smaller cluster, and as many other nodes.
-	slowShare = 8
+	// More may be starved, since each of those would hold the whole cluster up. With yet more, the others would starve of their work.
+	slowShare, starvedShare = 8, 4
 	// maxRelapses is how often the time to recover doubles.
 	maxRelapses = 5
 )
@@ -26,6 +29,7 @@ type record struct {
 	score     int
 	wait      time.Duration // the longest of the last bad round
 	cause     cluster.Slowness
+	starved   bool // in the last bad round
 	slowSince time.Duration
 	unwellAt  time.Duration
 	relapses  int
@@ -71,17 +75,19 @@ func (l *leader) judgeRound() {
 		}
 		p.earlier = p.waits
 	}
-	var all []time.Duration
+	var all, lost []time.Duration
 	for _, n := range judged {
 		if w := &l.peer(n).waits; n.Stores() { // the others are sent no entries, so they would always seem quicker
-			all = append(all, max(w.Sync, w.Tick, seen[n.ID].wait()))
+			all, lost = append(all, max(w.Sync, w.Tick, seen[n.ID].wait())), append(lost, w.Lost)
 		}
 	}
 	if len(all) < minVoters {
 		return
 	}
 	slices.Sort(all)
-	usual, receiving := all[(len(all)-1)*3/4], catchingUp(&l.state.View)
+	slices.Sort(lost)
+	usual, usualLost, receiving := all[(len(all)-1)*3/4], lost[len(lost)/2], catchingUp(&l.state.View)
+	large := len(all) >= 2*starvedShare // among fewer holders, the others could not bear a starved one's work
 	for _, n := range judged {
 		p, answers := l.peer(n), accused[n.ID].wait()
 		if n.Avoided { // few send it entries
@@ -90,10 +96,12 @@ func (l *leader) judgeRound() {
 		wait, cause := blame(&p.waits, answers)
 		p.roundTrip = 0
 		switch bad := wait > max(slowFactor*usual, usual+slowMargin); {
+		case large && p.waits.Lost > max(slowFactor*usualLost, usualLost+starvedMargin):
+			p.score, p.wait, p.cause, p.starved = min(p.score+starvedRound, slowScore), p.waits.Lost, cluster.SlowProcess, true
 		case !bad:
 			p.score = max(0, p.score-1)
 		case !receiving[n.ID]:
-			p.score, p.wait, p.cause = min(p.score+badRound, slowScore), wait, cause
+			p.score, p.wait, p.cause, p.starved = min(p.score+badRound, slowScore), wait, cause, false
 		}
 		if p.score >= unwellScore || p.unwellAt == 0 {
 			p.unwellAt = l.now
@@ -128,7 +136,7 @@ func catchingUp(v *cluster.View) map[cluster.NodeID]bool {
 
 // updateSlow marks the nodes of a draft that have stayed slow, the worst first, and clears those that have stayed well.
 func (l *leader) updateSlow(next *state.State) {
-	var suspects []*cluster.Node
+	var suspects, rested []*cluster.Node
 	holders, slow := 0, map[bool]int{} // by whether they store
 	for i := range next.Nodes {
 		n := &next.Nodes[i]
@@ -142,16 +150,29 @@ func (l *leader) updateSlow(next *state.State) {
 		if n.Slow != cluster.NotSlow {
 			l.reviewSlow(n, &p.record)
 			slow[n.Stores()]++
+			if n.Stores() && n.Slow != cluster.NotSlow && p.score == 0 {
+				rested = append(rested, n)
+			}
 		} else if p.score >= slowScore {
 			suspects = append(suspects, n)
 		}
 	}
+	slices.SortStableFunc(rested, func(a, b *cluster.Node) int { return cmp.Compare(l.peers[a.ID].unwellAt, l.peers[b.ID].unwellAt) })
 	slices.SortStableFunc(suspects, func(a, b *cluster.Node) int { return cmp.Compare(l.peers[b.ID].wait, l.peers[a.ID].wait) })
 	for _, n := range suspects {
-		if slow[n.Stores()]++; slow[n.Stores()] > max(1, holders/slowShare) {
+		r, share := &l.peers[n.ID].record, slowShare
+		if r.starved {
+			share = starvedShare
+		}
+		switch {
+		case slow[n.Stores()] < max(1, holders/share):
+			slow[n.Stores()]++
+		case r.starved && n.Stores() && len(rested) > 0: // starvation moves from machine to machine
+			l.clearSlow(rested[0])
+			rested = rested[1:]
+		default:
 			continue
 		}
-		r := &l.peers[n.ID].record
 		if r.slowSince != 0 && l.now-r.slowSince < roster.ForgetAfter {
 			r.relapses = min(r.relapses+1, maxRelapses)
 		} else {
@@ -162,12 +183,16 @@ func (l *leader) updateSlow(next *state.State) {
 	}
 }
 
+func (l *leader) clearSlow(n *cluster.Node) {
+	n.Slow, n.Avoided = cluster.NotSlow, false
+	l.log.Info("a slow node is well again", "member", n.Name)
+}
+
 func (l *leader) reviewSlow(n *cluster.Node, r *record) {
 	r.slowSince, r.unwellAt = cmp.Or(r.slowSince, l.now), cmp.Or(r.unwellAt, l.now)
 	switch hold := max(slowHold, n.CopyTime); {
 	case l.now-r.unwellAt >= hold<<r.relapses:
-		n.Slow, n.Avoided = cluster.NotSlow, false
-		l.log.Info("a slow node is well again", "member", n.Name)
+		l.clearSlow(n)
 	case !n.Avoided && r.score >= slowScore && l.now-r.slowSince >= hold:
 		n.Avoided = true
 		l.log.Warn("a node stays slow, so its seats move", "member", n.Name, "cause", n.Slow.String())

@@ -15,6 +15,8 @@ type waits struct {
 	Sync  time.Duration `proto:"1"`
 	Tick  time.Duration `proto:"2"`
 	Peers []peerWait    `proto:"3"`
+	// Lost is the sum of the ticks' delays but the longest, which may be a pause. Any process has some, but only a starved one has them all the time.
+	Lost time.Duration `proto:"4"`
 }
 
 // peerWait is how long a member owed this node an answer to entries.
@@ -36,6 +38,7 @@ func (s *stopwatch) tick(now time.Duration) {
 	if s.round.set {
 		late = now - max(s.tickedAt+tickEvery, s.expected)
 	}
+	s.present.Lost += min(max(late, 0), s.present.Tick)
 	s.tickedAt, s.heldUp, s.present.Tick = now, late > tickEvery/2, max(s.present.Tick, late)
 	if s.round.due(now, slowRound) {
 		s.last, s.present = s.present, waits{}
