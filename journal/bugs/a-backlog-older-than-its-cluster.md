@@ -20,6 +20,6 @@ But nothing has been stamped before the first rules. So a process that gets its 
 A cluster that an earlier release has founded keeps its origin, since a step of its time would expire everything.
 
 **What it moved.** Three scripts failed. Two had written a time as so many seconds from zero. `TestAStarvedClusterMarksLostStatesInTime` had met its 27 s with under one turn to spare. It misses them by a turn with an origin of 14 or 35 minutes too, and meets them with 16 or 20.
-That is [its known bug](late-marks-on-a-starved-cluster.md), which it now shows in some draws, with a limit of 6 s more in all.
+We took that for its known bug and loosened the test. A second reader found [the cause](marks-waited-for-needless-round-trips.md), and the test is strict again.
 
 **Test.** `TestALateAnswerDoesNotPassInABacklogThatIsOlderThanTheCluster`. On real nodes, six of six late answers were then `overdue` and six of six timely ones passed, also at a node that had restarted.

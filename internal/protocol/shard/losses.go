@@ -8,8 +8,8 @@ import (
 const (
 	// marksPerTick bounds the marks that a node begins in a tick, and marksUnderWay those that are not committed yet.
 	marksPerTick, marksUnderWay = 4096, 8192
-	// marksPerRun are begun in one shard at a time.
-	marksPerRun = 512
+	// marksPerShard bounds those of one shard.
+	marksPerShard = 512
 )
 
 // losses is a shard's monitors that have lost their states and are owed a "*" verdict.
@@ -44,6 +44,11 @@ func (h *home) marksWaiting() int {
 // marking reports whether the home has marks to give or to commit. A walk would find those monitors again.
 func (h *home) marking() bool { return !h.timers.losses.owed.Empty() || h.marksWaiting() > 0 }
 
+// mayMark keeps a stalled shard from taking up the room for marks. Where all commits are slow, one that is no slower has not stalled.
+func (h *home) mayMark() bool {
+	return h.log.AppliedInherited() && h.env.Now-h.progressAt <= max(stalledAfter, 2*h.set.logs.UsualWait())
+}
+
 // markLosses gives as many marks as the members keep up with, and reports whether more could be given.
 func (s *Set) markLosses() (more bool) {
 	for _, h := range s.awakeHomes {
@@ -55,17 +60,18 @@ func (s *Set) markLosses() (more bool) {
 // markLate is the chore that gives the marks which late ticks have left.
 func (h *home) markLate() { h.markRun(&h.set.lateMarkBudget) }
 
-// markRun marks some monitors, once the last ones are committed. It reports whether the home has any to mark, and can commit.
+// markRun marks as many monitors as there is room for, so a run that a budget has cut short need not wait for its commit.
+// It reports whether the home has any to mark, and can commit.
 func (h *home) markRun(budget *int) bool {
 	l := &h.timers.losses
-	if ready := !l.owed.Empty() && h.keepingUp(); !ready || *budget <= 0 || h.marksWaiting() > 0 {
+	if ready := !l.owed.Empty() && h.mayMark(); !ready || *budget <= 0 || h.marksWaiting() >= marksPerShard {
 		return ready
 	}
 	room := marksUnderWay
 	for _, other := range h.set.awakeHomes {
 		room -= other.marksWaiting()
 	}
-	for room = min(room, *budget, marksPerRun); room > 0 && !l.owed.Empty() && !h.full(); room-- {
+	for room = min(room, *budget, marksPerShard-h.marksWaiting()); room > 0 && !l.owed.Empty() && !h.full(); room-- {
 		key, rec := l.owed.Pop()
 		if *budget--; l.settled[key] {
 			continue

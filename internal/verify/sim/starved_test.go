@@ -13,11 +13,11 @@ import (
 )
 
 // manyOnTwoHolders is a cluster in which so many live monitors have the holders of shard 0. Its timeout is 12 s.
-func manyOnTwoHolders(t *testing.T, draw uint64, shardCount, keys int) (s *stage, emptyHolders func()) {
+func manyOnTwoHolders(t *testing.T, shardCount, keys int) (s *stage, emptyHolders func()) {
 	t.Helper()
 	timeouts := Timeouts
 	timeouts.Pending = 12 * time.Second
-	s = stageOn(t, New(Options{Seed: 1 + draw, Nodes: 5, Shards: shardCount, Timeouts: timeouts}))
+	s = stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: shardCount, Timeouts: timeouts}))
 	for index := uint64(0); index != s.View().Index; s.Run(3 * time.Second) {
 		index = s.View().Index
 	}
@@ -48,20 +48,17 @@ func manyOnTwoHolders(t *testing.T, draw uint64, shardCount, keys int) (s *stage
 func TestAStarvedClusterMarksLostStatesInTime(t *testing.T) {
 	t.Parallel()
 	const keys, turn, period = 10_000, 70 * ms, 15 * 70 * ms
-	known.InFewDraws(t, 40, "marked in time", func(draw uint64) (err error) {
-		s, emptyHolders := manyOnTwoHolders(t, draw, 256, keys)
-		reader := s.follow(s.Node(s.View().Shards[0].WithRole(cluster.Nothing)[0]))
-		for i, n := range s.Nodes {
-			s.After(time.Duration(i)*period/5, func() { n.Stutter(period-turn, period) })
-		}
-		s.Run(20 * time.Second)
-		emptyHolders()
-		if s.Run(s.Pending + 15*time.Second); len(reader.Verdicts) != keys {
-			err = fmt.Errorf("%d of %d lost monitors were marked in time", len(reader.Verdicts), keys)
-		}
-		s.await(6*time.Second, "the rest are marked, no later than the known bug has it", func() bool { return len(reader.Verdicts) == keys })
-		return err
-	})
+	s, emptyHolders := manyOnTwoHolders(t, 256, keys)
+	reader := s.follow(s.Node(s.View().Shards[0].WithRole(cluster.Nothing)[0]))
+	for i, n := range s.Nodes {
+		s.After(time.Duration(i)*period/5, func() { n.Stutter(period-turn, period) })
+	}
+	s.Run(20 * time.Second)
+	emptyHolders()
+	s.Run(s.Pending + 15*time.Second)
+	if len(reader.Verdicts) != keys {
+		t.Errorf("%d of %d lost monitors were marked in time", len(reader.Verdicts), keys)
+	}
 }
 
 // After each stall of over a second a node doubts its clock, just as it reads the frames that have waited longest.
@@ -71,7 +68,7 @@ func TestNodesThatAlwaysStallForOverASecondStillGetOn(t *testing.T) {
 		t.Run(turn.String(), func(t *testing.T) {
 			t.Parallel()
 			const keys, stall = 1000, 1200 * ms
-			s, emptyHolders := manyOnTwoHolders(t, 0, 64, keys)
+			s, emptyHolders := manyOnTwoHolders(t, 64, keys)
 			reader := s.follow(s.Node(s.View().Shards[0].WithRole(cluster.Nothing)[0]))
 			for i, n := range s.Nodes {
 				s.After(time.Duration(i)*(stall+turn)/5, func() { n.Stutter(stall, stall+turn) })
@@ -88,7 +85,7 @@ func TestStarvedHomeMarksLostStatesInTime(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	const keys = 10_000
-	s, emptyHolders := manyOnTwoHolders(t, 0, 1024, keys)
+	s, emptyHolders := manyOnTwoHolders(t, 1024, keys)
 	shard := s.View().Shards[0]
 	witness, reader := s.Node(shard.WithRole(cluster.Keys)[0]), s.follow(s.Node(shard.WithRole(cluster.Nothing)[0]))
 	emptyHolders()
