@@ -44,7 +44,7 @@ func readRecord(r *codec.Reader) record {
 
 func readNode(r *codec.Reader) cluster.NodeID { return cluster.NodeID(r.Below(math.MaxInt32)) }
 
-func readTime(r *codec.Reader) time.Duration { return time.Duration(r.Below(math.MaxInt64 / 64)) }
+func readTime(r *codec.Reader) time.Duration { return time.Duration(r.Below(math.MaxInt64)) }
 
 // ping asks for a pong, which comes back the same way.
 type ping struct {
