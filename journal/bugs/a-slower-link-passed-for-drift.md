@@ -19,4 +19,8 @@
 
 **What is left.** A link that becomes slower while its stream is idle for as long, or in many small steps, gives the same frames as clocks that drift. Only a new round trip can tell them apart (`TestALinkThatBecomesSlowWhileItsStreamIsIdleIsNotTakenForDrift`).
 
+**A regression.** A second reader found that a queue which drains gradually left a delay for good. Frames look quick before the last of it has gone, so twice the bound's rise was added, and the fall took only one of the two back.
+After an hour on a full link, triggers counted from 0.7 s too soon until the stream was opened again, so timely answers could be `overdue`. The delay is now at most twice the rise that is left, as if the link had recovered so far in one step.
+`TestALinkThatHasRecoveredGraduallyCountsAsQuickAgain` failed before. It takes an hour, so it was not shown on real nodes.
+
 **Tests.** `TestALinkThatBecomesSlowForGoodIsNeverTakenForDrift` now runs three days at five drifts, and `TestNothingPilesUpOnAJitteryLink` guards the cost. No script ran on real nodes.

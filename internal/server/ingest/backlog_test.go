@@ -110,3 +110,23 @@ func TestNothingPilesUpOnAJitteryLink(t *testing.T) {
 		}
 	}
 }
+
+// The link is full for an hour, and its queue then drains within seconds or minutes.
+func TestALinkThatHasRecoveredGraduallyCountsAsQuickAgain(t *testing.T) {
+	t.Parallel()
+	const delay, slack = 3 * time.Second, 3 * notableTransit
+	opened := time.Unix(1_700_000_000, 0)
+	for _, draining := range []time.Duration{6 * time.Second, time.Minute, 5 * time.Minute} {
+		stream := transit{opened: opened}
+		for now := time.Second; now < time.Hour+2*draining; now += 100 * time.Millisecond {
+			way := delay - min(max(now-time.Hour, 0)/(draining/delay), delay)
+			events, arrived := []event.Event{{Age: 1}}, opened.Add(now+way)
+			stream.note(now, arrived)
+			stream.addTo(events, arrived)
+			if e := events[0]; e.Age+e.Earlier < way-slack || way == 0 && e.Age+e.Earlier > slack {
+				t.Errorf("draining in %v: after %v, a way of %v counts as %v, or %v more", draining, now, way, e.Age, e.Earlier)
+				break
+			}
+		}
+	}
+}

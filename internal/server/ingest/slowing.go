@@ -9,6 +9,8 @@ const lastingPace = 50
 // whose frames then look quick. See journal/bugs/a-slower-link-passed-for-drift.md.
 type slowing struct {
 	by time.Duration
+	// risen is how much of that the offset shows. The rest is what true drift may have hidden.
+	risen time.Duration
 	// from is the offset when it was last known, and peak the least that drift alone can have left of it.
 	from, peak time.Duration
 	// lasting is the part of the frames' delay that is no hiccup, and worst its most since the offset was known.
@@ -27,13 +29,16 @@ func (s *slowing) note(delay, drift time.Duration, caughtUp bool) {
 }
 
 // settle takes the offset once frames are quick. It has fallen if the link has recovered, and risen if the bound has caught up
-// with a delay. True drift can have hidden as much of that delay again. A jittery link keeps seeming to slow down, so the sum is bounded.
+// with a delay. True drift can have hidden as much of that delay again, until the rise is undone.
+// A jittery link keeps seeming to slow down, so the sum is bounded.
 func (s *slowing) settle(offset time.Duration) {
 	if rise := offset - s.from; s.ofLink && rise >= notableTransit {
 		s.by = max(s.by, min(s.by+min(2*rise, s.worst), 2*s.worst))
+		s.risen = min(s.risen+rise, s.by)
 	}
 	if fall := s.peak - offset; fall >= notableTransit {
-		s.by, s.peak = max(s.by-fall, 0), offset
+		s.risen = max(s.risen-fall, 0)
+		s.by, s.peak = min(max(s.by-fall, 0), 2*s.risen), offset
 	}
 	s.from, s.peak, s.worst, s.ofLink = offset, max(s.peak, offset), 0, false
 }
