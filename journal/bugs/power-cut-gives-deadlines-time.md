@@ -14,3 +14,4 @@ and saves as often until then. That is one number for each shard, and it is not 
 **A third case was the test's mistake.** A census of draws saw 382 ms lost, and that was listed as a bug. In the worst of 75 traced cuts, the cut took back 180 ms. The other 190 ms were the election after the start, in which no node has a view or takes an event.
 The test had counted the cluster as up from the start of its processes. It now counts from the first view, and requires its old limit in each of twelve draws, where it had required that in one.
 Among 648 cuts so measured, the median was 43 ms and the worst 251 ms. The bound is 0.25 s, a tick and a sync. Saving every 0.2 s would close that gap, but costs an idle voter 180 syncs a minute, where `TestSleepingMonitorsCostOnlyTheVotersSyncs` allows 150. So we took it out again.
+A second reader agreed that a cluster with no view is down, but found that nothing bounded the election any more. So the test keeps its earlier limit of 0.5 s from the processes' start, and that of a distant deadline counts from there as before.

@@ -208,8 +208,8 @@ func TestPowerCutGivesARunningDeadlineNoMoreTime(t *testing.T) {
 			s := drawnHeldStage(t, draw, 0)
 			s.ack(s.home, askEvent)
 			s.Run(quiet)
-			if lost := s.timeLostInAPowerCut(); lost > promisedSlack+2*limits.Tick {
-				t.Errorf("draw %d: after %v of quiet, cluster time went back by %v", draw, quiet, lost)
+			if lost, election := s.timeLostInAPowerCut(); lost > promisedSlack+2*limits.Tick || lost+election > 2*promisedSlack {
+				t.Errorf("draw %d: after %v of quiet, cluster time went back by %v, and the election took %v", draw, quiet, lost, election)
 			}
 		}
 	}
@@ -223,24 +223,25 @@ func TestPowerCutGivesADistantDeadlineNoMoreTime(t *testing.T) {
 	s.ack(s.home, ev("k", "held", "s", 1))
 	for quiet := 5 * time.Second; quiet < 7*time.Second; quiet += 300 * ms {
 		s.Run(quiet)
-		if lost := s.timeLostInAPowerCut(); lost > promisedSlack+2*limits.Tick {
-			t.Errorf("after %v of quiet, cluster time went back by %v", quiet, lost)
+		if lost, election := s.timeLostInAPowerCut(); lost+election > promisedSlack+2*limits.Tick {
+			t.Errorf("after %v of quiet, cluster time went back by %v, and the election took %v", quiet, lost, election)
 		}
 	}
 }
 
 // timeLostInAPowerCut takes the cluster for down until its first node has a view, since none takes an event before.
-func (s *stage) timeLostInAPowerCut() time.Duration {
+func (s *stage) timeLostInAPowerCut() (lost, election time.Duration) {
 	before := s.home.Core.Now()
 	for _, n := range s.Nodes {
 		n.PowerOff()
 		s.After(time.Second, n.Start)
 	}
 	s.Run(time.Second)
+	restarted := s.Now
 	for until := s.Now + 10*time.Second; s.Now < until && !slices.ContainsFunc(s.Nodes, func(n *Node) bool { return n.Core != nil && n.Core.View() != nil }); {
 		s.Run(ms)
 	}
 	resumed := s.Now - ms
 	s.await(10*time.Second, "the cluster is whole", s.Healthy)
-	return before + s.Now - resumed - s.home.Core.Now()
+	return before + s.Now - resumed - s.home.Core.Now(), resumed - restarted
 }
