@@ -21,6 +21,7 @@ One of three voters also keeps its vote for the five minutes that the cluster wa
 | Take the survivor's refused connection as proof that the dead node committed nothing since | On paper: a machine that loses power refuses nothing. |
 
 **Cost.** While one of three is away for a planned restart, a second that crashes and returns now waits for it, for as long as it is away. Before, that lasted 3 s. We chose a wait that ends by itself over one that needs `rove recover`.
+A tester of restores measured it: events were refused for all of the 330 s that the first stayed away, where `13add524` took them at once. If the first never returns, this too needs `rove recover` (`TestEventsAreTakenThoughANodeCrashesAndReturnsDuringAnothersPlannedRestart`).
 
 **What is left.** A reboot or a new container loses the note, so the bug stays there (`TestEventsAreTakenThoughANodeDiesDuringAnothersReboot`).
 The note is fooled if the disk runs on another machine within its five minutes, and an exact copy from the stop is then started on the first, while the only other node that knew of that is silent.

@@ -65,3 +65,27 @@ func TestATrickleOfOldEventsDelaysNoOtherKeysTimeout(t *testing.T) {
 		return nil
 	})
 }
+
+// The crashed node's disk may be old, and the absent one still has its vote.
+func TestEventsAreTakenThoughANodeCrashesAndReturnsDuringAnothersPlannedRestart(t *testing.T) {
+	t.Parallel()
+	knownOnlyWith(t, "no event is acknowledged", func(t *testing.T, planned bool) error {
+		s := newStage(t, 3, 1)
+		s.ack(s.home, ev("k", "a", "s", 1))
+		if planned {
+			s.stopForRestart(s.backup)
+		} else {
+			s.backup.Kill()
+		}
+		s.Run(30 * time.Second)
+		s.witness.Kill()
+		s.witness.Start()
+		second := s.insist([]*Node{s.home}, ev("k", "b", "s", 2))
+		if s.RunUntil(time.Minute, second) {
+			return nil
+		}
+		s.backup.Start()
+		s.await(15*time.Second, "the absent node's return ends the wait", second)
+		return errors.New("no event is acknowledged for a minute")
+	})
+}

@@ -55,8 +55,8 @@ func startShopWith(t *testing.T, schema, rules, types string) *shop {
 	return startShopOn(t, pgtest.StartLogical(t, schema), rules, types)
 }
 
-func startShopOn(t *testing.T, db *pgtest.Server, rules, types string) *shop {
-	s := &shop{t: t, db: db, cluster: localtest.Start(t, rules)}
+func startShopOn(t *testing.T, db *pgtest.Server, rules, types string, flags ...string) *shop {
+	s := &shop{t: t, db: db, cluster: localtest.Start(t, rules, flags...)}
 	s.mapping = fmt.Sprintf(`
 - postgres: {url-env: %s, publication: rove, slot: rove}
   events:

@@ -229,10 +229,9 @@ func (r *reader) take(ctx context.Context, relation uint32, c change) (err error
 				e.Seq++
 			}
 		}
-		starts := r.starts[e.Entity]
-		e.Begins = !e.Dropped && slices.Contains(starts, e.Type) && r.mayBegin(e)
 		if e.Resumes = e.Seq == 1 && !e.Dropped; !e.Dropped && breaks.InDoubt(offset, now, r.doubtFor) {
-			r.gates.DoubtAs(&breaks, r.process, offset, key, len(starts) > 0, e.Begins, e, add)
+			starts := r.starts[e.Entity]
+			r.gates.DoubtAs(&breaks, r.process, offset, key, len(starts) > 0, slices.Contains(starts, e.Type) && r.mayBegin(e), e, add)
 		}
 		return own, unknown
 	})
