@@ -9,3 +9,5 @@
 **Fix.** [An event's number](../archiving-what-was-stored.md) above 1 shows that its monitor was kept. Number 1 alone begins no new life, since a backtest should keep the history that a cluster has lost.
 
 **Test.** `TestAKeyThatTheClusterKeptForLongerIsNotTakenForNew` was expected to fail. Its recording now has the numbers that nodes log.
+
+**What is left.** A second reader found that the first recording still fails. An event has no number if its first answer was lost, another host folded it, or `13add524` logged it. `TestAKeptKeyWhoseEventHasNoNumberIsNotTakenForNew` is expected to fail.

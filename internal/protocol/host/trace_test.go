@@ -56,6 +56,36 @@ func TestAnEventIsTracedAsItWasStored(t *testing.T) {
 		"seq 2, number 2, emitted -5s, folded 0s, unanswered false")
 }
 
+func TestAnAnswerIsTracedWithItsEarliestTryWhateverAgeItStates(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct{ refused, stated time.Duration }{{5 * s, 0}, {5 * s, time.Millisecond}, {5 * s, s}, {5 * s, 5*s - time.Millisecond}, {0, 5 * s}} {
+		h := newTracedHost()
+		try := func(age time.Duration) []event.Event {
+			events := eventsOfK(1)
+			events[0].Age = age
+			return events
+		}
+		h.NoteWaiting(try(c.refused), 0)
+		h.NoteWaiting(try(0), 0)
+		h.Submit(request.Batch{Events: try(c.stated), Sink: &pacedSink{}})
+		h.Start()
+		h.answerAfter(0, h.inFlight())
+		h.expect(t, "seq 1, number 1, emitted -5s, folded 0s, unanswered false")
+	}
+}
+
+// A sender uses its buffers again as soon as it is answered.
+func TestAnEventIsTracedBeforeItsSenderIsAnswered(t *testing.T) {
+	h, sink := newTracedHost(), &pacedSink{}
+	var answersThen []int
+	h.env.Trace = func([]request.Folded) { answersThen = append(answersThen, len(sink.results)) }
+	h.Submit(request.Batch{Events: eventsOfK(1), Sink: sink})
+	h.Start()
+	if h.answerAfter(0, h.inFlight()); !slices.Equal(answersThen, []int{0}) || len(sink.results) != 1 {
+		t.Errorf("it is traced after %v of %d answers", answersThen, len(sink.results))
+	}
+}
+
 func TestOnlyAnEventThatWasSentHomeIsTracedWithoutAnAnswer(t *testing.T) {
 	for _, stops := range []bool{false, true} {
 		h := newTracedHost()
@@ -66,6 +96,9 @@ func TestOnlyAnEventThatWasSentHomeIsTracedWithoutAnAnswer(t *testing.T) {
 		}
 		if h.expect(t); stops {
 			h.Stop()
+			if len(h.log) != 1 {
+				t.Errorf("at the stop, the trace log has got %q", h.log)
+			}
 		}
 		h.wait(2 * time.Second)
 		h.expect(t, "seq 1, number 0, emitted 0s, folded 0s, unanswered true")

@@ -34,6 +34,24 @@ func TestAKeyThatTheClusterKeptForLongerIsNotTakenForNew(t *testing.T) {
 	}
 }
 
+// The same, but the shipment is logged only as a repeat, since the answer to its first commit was lost.
+func TestAKeptKeyWhoseEventHasNoNumberIsNotTakenForNew(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	r := newRecording(t, dir, cluster.Part{})
+	r.takeRetentions(&schema.Roster{Retentions: retentions{"": {Retain: time.Second, RetainIdle: time.Second}}})
+	all, right := order(1, true, 1)
+	r.addNumbered(dawn, 1, all[:2]...)
+	r.add(dawn.Add(3*time.Second), all[2])
+	r.give(dawn.Add(3*time.Second), right)
+	r.commitAt(minutes(10))
+	var broken error
+	if got := reported(t, dir, time.Time{}, false); got != "map[order match:1]" {
+		broken = fmt.Errorf("the backtest gives %s", got)
+	}
+	known.Bug(t, broken, "order no_match:1")
+}
+
 func TestACrashThatLosesNoEventMarksNoKey(t *testing.T) {
 	t.Parallel()
 	const whole, marked = "map[order match:1 rove.archive dropped:1]", "map[order dropped:1 order match:1 rove.archive dropped:1]"
