@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 )
 
 // tracedHost notes what its trace log gets.
@@ -105,4 +106,18 @@ func TestOnlyAnEventThatWasSentHomeIsTracedWithoutAnAnswer(t *testing.T) {
 		h.answerAfter(0, h.inFlight())
 		h.expect(t, "seq 1, number 1, emitted 0s, folded 0s, unanswered false")
 	}
+}
+
+// The second event is never sent home. Its sender has long been told to try again, and the archive of all shards waits for its copy.
+func TestADeadShardHoldsNoArchiveBack(t *testing.T) {
+	h := newTracedHost()
+	h.send(1)
+	h.send(2)
+	h.env.Leaders()[0].Normal = false
+	h.wait(5 * time.Minute)
+	var broken error
+	if waited := h.env.Now - h.Untraced(); waited > time.Minute {
+		broken = fmt.Errorf("the archive is held back by %v", waited)
+	}
+	known.Bug(t, broken, "held back by 5m0s")
 }
