@@ -171,13 +171,14 @@ func TestReleasesDoNotMix(t *testing.T) {
 		u.must(n.Start())
 	}
 	u.must(u.WaitHealthy(u.Context()))
-	refusal := `says "rove store in next\n", but this version of rove reads only`
+	mark := cluster.OldestFormat // a migrated store is in its place before its node joins
 	if !migrates {
-		refusal = fmt.Sprintf(`says "rove store %d\n", but this version of rove reads only`, cluster.Format)
+		mark = cluster.Format
 		u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", cluster.Format))
 		u.wantFormat(cluster.Format)
 	}
 	upgraded.Kill()
+	refusal := fmt.Sprintf(`says "rove store %d\n", but this version of rove reads only`, mark)
 	seeds := strings.Join([]string{old.PeerAddr, u.Nodes[1].PeerAddr, upgraded.PeerAddr}, ",")
 	u.contains(u.run(2, "", "node", "--id", upgraded.Name, "--data", upgraded.Dir, "--listen", upgraded.PeerAddr, "--http", upgraded.HTTPAddr, "--seeds", seeds), refusal)
 }
