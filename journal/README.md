@@ -185,6 +185,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [a-cut-that-spreads](a-cut-that-spreads.md) | Why a zone that is lost link by link delayed verdicts for seconds, and what shortened that. | current |
 | [one-budget-for-the-background](one-budget-for-the-background.md) | Why a cluster collapsed after a death at its peak, and the one budget that ended that. | current |
 | [a-backlog-that-costs-nothing](a-backlog-that-costs-nothing.md) | Where the time goes after a death at the peak, why waiting posts have no goroutines, and why a repair ignores late commits. | current |
+| [what-the-second-fixes-of-format-7-cost](what-the-second-fixes-of-format-7-cost.md) | What logging events as they are stored, and a later origin of time, cost five nodes. | history |
 | [starved-holders](starved-holders.md) | How a backlog made events dearer among starved machines, and where the peak's time goes on 400. | current |
 | [twice-the-capacity](twice-the-capacity.md) | What drops and refused posts cost a cluster in an overload, and how that shrank. | current |
 | [a-successor-that-waits](a-successor-that-waits.md) | Why naming successors stopped whole nodes, and what a death at the peak costs without that. | current |

@@ -83,3 +83,14 @@ The cost is that a sender learns up to 2 s later that it might try another node.
 ## Streams
 
 Nothing was changed, and two runs carried 87 and 83%. No event was retried. Hops rose from 0.33 an event to 0.40, and refolds from 0.018 to 0.040. Our guess is that the load's 64 streams for each node drift apart.
+
+## Side by side
+
+Five nodes shared four cores of a machine with 32, and ten Go clients had the others. A closed loop of 60 s gave each build's capacity, and a new cluster was then offered twice that for as long. The builds took turns, and the first three of the six runs were noisy.
+
+| by library | `fc936300` | `c40734be` |
+|---|---|---|
+| % of the capacity that it carried | 41, 47, 32 | 52, 62, 66 |
+| the last drop after the load fell to half the capacity, s | 26, 6, 26 | 6, 4, 4 |
+
+So the goal of 90% is missed, and ten clients do lose more than three did. Every sampled key with a drop was marked, and no other. Streams and posts were not timed in this way.
